@@ -90,6 +90,7 @@ linters:
             - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: a layer of the store imports only those below it }
           allow:
             - github.com/kestrel-perps/kestrel/internal/store/schedule
+            - github.com/kestrel-perps/kestrel/internal/store/blocked
             - github.com/kestrel-perps/kestrel/internal/store/ledger
             - github.com/kestrel-perps/kestrel/internal/store/clock
             - github.com/kestrel-perps/kestrel/internal/store/prefetch
@@ -110,7 +111,7 @@ linters:
             - github.com/kestrel-perps/kestrel/internal/store/ledger
             - github.com/kestrel-perps/kestrel/internal/store/prefetch
         ledger:
-          files: ["**/internal/store/ledger/**", "**/internal/store/clock/**", "**/internal/store/prefetch/**", "!$test"]
+          files: ["**/internal/store/ledger/**", "**/internal/store/blocked/**", "**/internal/store/clock/**", "**/internal/store/prefetch/**", "!$test"]
           list-mode: lax
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal/store, desc: a layer of the store imports only those below it }
@@ -138,6 +139,7 @@ linters:
             - "**/internal/store/prefetch/*.go"
             - "**/internal/store/dispatch/*.go"
             - "**/internal/store/schedule/*.go"
+            - "**/internal/store/blocked/*.go"
             - "**/internal/store/replica/consensus/*.go"
             - "**/internal/executor/lane/*.go"
             - "**/internal/executor/slot/*.go"
@@ -148,6 +150,7 @@ linters:
           allow:
             - bytes
             - cmp
+            - container/list
             - context
             - crypto/sha256
             - encoding
@@ -189,6 +192,7 @@ linters:
             - github.com/kestrel-perps/kestrel/internal/store/clock
             - github.com/kestrel-perps/kestrel/internal/store/prefetch
             - github.com/kestrel-perps/kestrel/internal/store/schedule
+            - github.com/kestrel-perps/kestrel/internal/store/blocked
             - github.com/kestrel-perps/kestrel/internal/executor/check
             - github.com/kestrel-perps/kestrel/internal/executor/slot
             # The leader takes types from these. It opens nothing through them.
@@ -228,7 +232,7 @@ linters:
     paths: [node_modules]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(order|wire|policy|treasury|chain|store/(ledger|clock|dispatch|schedule|replica/consensus)|executor/(lane|slot|check|follow))/
+        path-except: ^internal/(order|wire|policy|treasury|chain|store/(ledger|clock|dispatch|schedule|blocked|replica/consensus)|executor/(lane|slot|check|follow))/
       - linters: [forbidigo]
         path: _test\.go$
 formatters:

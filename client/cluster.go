@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 )
 
 // Mode is an operator's setting for a lane or a chain.
@@ -220,6 +221,20 @@ type Chain struct {
 	Endpoints []Endpoint `json:"endpoints,omitzero"`
 	// TriggerAgeMS is the age of the oldest reading of a resting trigger. It is left out while there is none.
 	TriggerAgeMS int64 `json:"trigger_age_ms,omitzero"`
+	// Blocked counts the stops that have fired and cannot run, by cause, the commonest first. Their state is waiting.
+	Blocked []Blocked `json:"blocked,omitzero"`
+}
+
+// Blocked is some stops that fail their checks alike.
+type Blocked struct {
+	// Failure is the latest of one of them.
+	Failure
+	// To and Selector name the function that they call. They are left out where rarer causes are summed up.
+	To       common.Address `json:"to,omitzero"`
+	Selector hexutil.Bytes  `json:"selector,omitzero"`
+	Stops    int            `json:"stops"`
+	// OldestMS is for how long the first of them has been blocked.
+	OldestMS int64 `json:"oldest_ms"`
 }
 
 // Endpoint is an RPC endpoint's budget, in its units a second.

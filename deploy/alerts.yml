@@ -60,6 +60,14 @@ groups:
           summary: Many calls on chain {{ $labels.chain }} have reverted in the last 2 minutes, in a block or in their simulation.
           runbook: docs/operations.md#kestrelrunofreverts
 
+      - alert: KestrelStopsBlocked
+        expr: max by (chain) (kestrel_warning{kind="stops_blocked"}) == 1
+        keep_firing_for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: Many stops on chain {{ $labels.chain }} have fired, and their calls keep reverting.
+          runbook: docs/operations.md#kestrelstopsblocked
+
       - alert: KestrelOrdersLost
         expr: max by (chain) (kestrel_warning{kind="orders_lost"}) == 1
         keep_firing_for: 30s
@@ -132,7 +140,7 @@ groups:
           runbook: docs/operations.md#kestreldisklow
 
       - alert: KestrelUrgentWarning
-        expr: max by (kind, node, chain) (kestrel_warning{severity="page", kind!~"orders_lost|orders_reverting"}) == 1
+        expr: max by (kind, node, chain) (kestrel_warning{severity="page", kind!~"orders_lost|orders_reverting|stops_blocked"}) == 1
         for: 15s
         keep_firing_for: 30s
         labels: {severity: page}

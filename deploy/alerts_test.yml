@@ -106,6 +106,21 @@ tests:
               summary: Many calls on chain 1 have reverted in the last 2 minutes, in a block or in their simulation.
               runbook: docs/operations.md#kestrelrunofreverts
 
+  - name: stops that keep reverting page once
+    interval: 15s
+    input_series:
+      - {series: 'kestrel_warning{kind="stops_blocked",severity="page",node="",chain="1"}', values: '0 1x4'}
+    alert_rule_test:
+      - {eval_time: 0s, alertname: KestrelStopsBlocked}
+      - {eval_time: 1m, alertname: KestrelUrgentWarning}
+      - eval_time: 1m
+        alertname: KestrelStopsBlocked
+        exp_alerts:
+          - exp_labels: {severity: page, chain: "1"}
+            exp_annotations:
+              summary: Many stops on chain 1 have fired, and their calls keep reverting.
+              runbook: docs/operations.md#kestrelstopsblocked
+
   - name: one due order that is lost pages, any expiry warns, and cancellations are silent
     interval: 15s
     input_series:

@@ -15,6 +15,6 @@ These are **open**, and none was measured. `TestOpenBug356AReadingVisitsNoStopTh
 
 - A block with an outside transaction scans the open orders once, as does such news from another shard, and the reorg of a final block. Those are beyond the fault model.
 - Each change of a prerequisite's block marks all its dependents, which happens a few times in its life.
-- A reading visits the stops that rest after a failed check. Only those checked in the last 5 s do.
+- A reading visits the stops that rest after a failed check. Only those checked in the last 5 s do, and only until version 8, whose [blocked stops](blocked-stops.md) are out of the index.
 - Once a second the leader visits the queued exclusive orders that name a signer, and the whole queue while only `named_only` lanes work.
 - When an order of a failing kind gets through, the leader visits all that wait among the failing. A huge burst with a few sound orders repeats that often. It is the one to measure first.

@@ -30,7 +30,12 @@ type View struct {
 	Call
 	FirstWord uint32
 	Words     int
+	// Rehearsal, unless nil, makes it a call with this value instead, whose effects are undone at once. It returns no words.
+	Rehearsal *uint256.Int
 }
+
+// rehearsal stands for the number of words in one.
+const rehearsal = 255
 
 // Reading is one call of the lens. Its updates run first, and every view sees what they store.
 // The lens's address must hold the sum of their values.
@@ -60,6 +65,12 @@ func (r *Reading) Encode() ([]byte, error) {
 	}
 	for i := range r.Views {
 		v := &r.Views[i]
+		if v.Rehearsal != nil {
+			p.call(&v.Call)
+			p.data = append(p.data, rehearsal)
+			p.value(v.Rehearsal)
+			continue
+		}
 		if v.Words < 1 || v.Words > MaxWords {
 			p.refuse("the number of a view's words", v.Words)
 		}

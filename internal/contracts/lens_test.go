@@ -67,6 +67,36 @@ func TestTheLensGivesEachViewItsOwnResult(t *testing.T) {
 	})
 }
 
+func TestARehearsalLeavesNoTrace(t *testing.T) {
+	onEachNode(t, func(r *rig) {
+		free, tailed := new(uint256.Int), r.call("trade", 1, 1)
+		tailed.Tail = word(5)
+		cases := []struct {
+			view    contracts.View
+			outcome contracts.Outcome
+			data    []byte
+		}{
+			{contracts.View{Call: r.call("trade", 1, 42), Rehearsal: uint256.NewInt(7)}, ran, nil},
+			{contracts.View{Call: r.call("fail", 1, 32), Rehearsal: free}, reverted, bytes.Repeat([]byte{0xff}, 32)},
+			{contracts.View{Call: r.call("burn"), Rehearsal: free}, reverted, nil},
+			{contracts.View{Call: r.call("payBack"), Rehearsal: uint256.NewInt(7)}, ran, nil},
+			{contracts.View{Call: tailed, Rehearsal: free}, ran, nil},
+			{contracts.View{Call: contracts.Call{To: stranger.address}, Rehearsal: free}, contracts.NoCode, nil},
+			{contracts.View{Call: r.call("cells", 1), Words: 1}, ran, word(0)},
+			{contracts.View{Call: contracts.Call{To: r.puppet, Gas: 2 * ample}, Rehearsal: free}, notReached, nil},
+		}
+		var reading contracts.Reading
+		for _, c := range cases {
+			reading.Views = append(reading.Views, c.view)
+		}
+		for i, got := range r.read(&reading, ample).Views {
+			if got.Outcome != cases[i].outcome || !bytes.Equal(got.Data, cases[i].data) {
+				r.Errorf("call %d gave %+v", i, got)
+			}
+		}
+	})
+}
+
 func TestAViewGetsItsWholeAllowanceOrIsNotRun(t *testing.T) {
 	onEachNode(t, func(r *rig) {
 		pair := []contracts.View{{Call: r.call("context"), Words: 1}, {Call: r.call("burn"), Words: 1}}

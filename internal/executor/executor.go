@@ -197,6 +197,8 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 		e.newTriggers(shard, m.NewTriggers)
 	case m.Look != nil:
 		e.look(shard, m.Look)
+	case m.Sift != nil:
+		e.sift(shard, m.Sift)
 	}
 }
 

@@ -36,6 +36,7 @@ type followerID struct {
 type follower struct {
 	epoch       order.Epoch
 	chain       *chainLink
+	source      source
 	stop        context.CancelFunc
 	told        chan *wire.ChainState
 	headChanged chan struct{}
@@ -187,6 +188,7 @@ func (e *executor) chainState(shard int, m *wire.ChainState) {
 			epoch: m.Chain.Epoch, chain: link, stop: stop, watcher: newWatcher(),
 			told: make(chan *wire.ChainState, 1), headChanged: make(chan struct{}, 1), announced: make(chan struct{}, 1),
 		}
+		f.source = source{link.Client, e, id, ctx, new(atomic.Bool), e.sources.Watch(ctx)}
 		e.followers[id] = f
 		e.tasks.Go(func() { e.follow(ctx, id, f) })
 		e.tasks.Go(func() { e.watch(ctx, id, f) })
@@ -211,7 +213,7 @@ func (e *executor) newTriggers(shard int, chainID uint64) {
 }
 
 func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
-	core := follow.New(f.chain.config.Profile, source{f.chain.Client, e, id, ctx, new(atomic.Bool), e.sources.Watch(ctx)}, follow.PartSize)
+	core := follow.New(f.chain.config.Profile, f.source, follow.PartSize)
 	unreadable := e.unreadable.WithLabelValues(strconv.FormatUint(id.chainID, 10), strconv.Itoa(id.shard))
 	defer unreadable.Set(0)
 	for {

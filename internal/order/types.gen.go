@@ -2986,8 +2986,8 @@ func (z *LaneID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LastCheck) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendInt64(o, int64(z.At))
 	o, err = z.Failure.MarshalMsg(o)
@@ -3006,6 +3006,7 @@ func (z *LastCheck) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, int64(z.RefusedSince))
+	o = msgp.AppendInt64(o, int64(z.BlockedSince))
 	return
 }
 
@@ -3089,6 +3090,18 @@ func (z *LastCheck) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0005 int64
+			zb0005, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "BlockedSince")
+				return
+			}
+			z.BlockedSince = Time(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3109,7 +3122,7 @@ func (z *LastCheck) Msgsize() (s int) {
 	} else {
 		s += z.Doom.Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size
 	return
 }
 

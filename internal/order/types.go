@@ -535,6 +535,8 @@ type LastCheck struct {
 	Doom *Doom
 	// RefusedSince, unless zero, is when a queued order first failed with a source's bytes, and began to wait for others. It is set from version 8.
 	RefusedSince Time
+	// BlockedSince, unless zero, is when a stop began to fail its checks while its trigger held. It is set from version 8.
+	BlockedSince Time
 }
 
 // Doom is an exclusive order's failure that counts, but that a reorg of the orders before it could still take back.

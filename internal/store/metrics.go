@@ -25,6 +25,8 @@ var (
 	ordersIn     = describe("orders", "Orders in each state.", "state")
 	chainHalted  = describe("chain_halted", "1 if the chain is paused because the journal may be wrong.", "chain")
 	triggerAge   = describe("chain_trigger_age_seconds", "The age of the oldest reading of a resting trigger.", "chain")
+	blockedStops = describe("chain_blocked_stops", "Stops that have fired and cannot run, by the reason of their last check.", "chain", "reason")
+	blockedAge   = describe("chain_blocked_oldest_seconds", "For how long the first of them has been blocked.", "chain", "reason")
 	chainQueued  = describe("chain_queued", "Due orders that have no slot yet.", "chain")
 	chainHealthy = describe("chain_healthy", "1 if the chain's health is healthy.", "chain")
 	chainQueue   = describe("chain_queue_orders", "Due orders that have no slot yet, by priority.", "chain", "priority")
@@ -133,6 +135,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			gauge(chainQueue, float64(count), id, order.Priority(priority).String())
 		}
 		gauge(triggerAge, c.TriggerAge.Seconds(), id)
+		for _, reason := range []order.Reason{order.PreconditionFailed, order.SimulationReverted} {
+			sum := wire.SumBlocked(c.Blocked, reason)
+			gauge(blockedStops, float64(sum.Stops), id, string(reason))
+			gauge(blockedAge, sum.Oldest.Seconds(), id, string(reason))
+		}
 		drain := c.Queue.Drain.Seconds()
 		if drain == 0 && c.Queued > 0 {
 			drain = math.NaN()

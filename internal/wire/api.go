@@ -286,6 +286,8 @@ type ChainView struct {
 	Quotas []QuotaView
 	// TriggerAge is that of the oldest reading of a resting trigger.
 	TriggerAge time.Duration
+	// Blocked counts the stops that have fired and cannot run.
+	Blocked []BlockedView
 }
 
 // LaneView is one lane.

@@ -11,6 +11,7 @@ const (
 	QuotaShort         WarningKind = "quota_short"
 	OrdersLost         WarningKind = "orders_lost"
 	OrdersReverting    WarningKind = "orders_reverting"
+	StopsBlocked       WarningKind = "stops_blocked"
 	TriggersUnreadable WarningKind = "triggers_unreadable"
 	FinalityStalled    WarningKind = "finality_stalled"
 	ShardFull          WarningKind = "shard_full"

@@ -923,6 +923,110 @@ func (z *Block) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *BlockedView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o, err = (*packedAddress)(&z.Contract).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Contract")
+		return
+	}
+	o = msgp.AppendBytes(o, z.Selector)
+	o, err = z.Failure.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Failure")
+		return
+	}
+	o = msgp.AppendInt(o, z.Stops)
+	o = msgp.AppendDuration(o, z.Oldest)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *BlockedView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.Contract).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Contract")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadBytesHeader(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selector")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if z.Selector == nil || uint32(cap(z.Selector)) < zb0002 {
+			z.Selector = make([]byte, zb0002)
+		} else {
+			z.Selector = z.Selector[:zb0002]
+		}
+		if uint32(len(bts)) < zb0002 {
+			err = msgp.ErrShortBytes
+			return
+		}
+		copy(z.Selector, bts[:zb0002])
+		bts = bts[zb0002:]
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Failure.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stops, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stops")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Oldest, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Oldest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *BlockedView) Msgsize() (s int) {
+	s = 1 + (*packedAddress)(&z.Contract).Msgsize() + msgp.BytesPrefixSize + len(z.Selector) + z.Failure.Msgsize() + msgp.IntSize + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *BookChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -2011,8 +2115,8 @@ func (z *ChainState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Chain.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Chain")
@@ -2035,6 +2139,14 @@ func (z *ChainView) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.TriggerAge)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Blocked)))
+	for za0002 := range z.Blocked {
+		o, err = z.Blocked[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocked", za0002)
+			return
+		}
+	}
 	return
 }
 
@@ -2124,6 +2236,31 @@ func (z *ChainView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocked")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Blocked) >= int(zb0004) {
+			z.Blocked = (z.Blocked)[:zb0004]
+		} else {
+			z.Blocked = make([]BlockedView, zb0004)
+		}
+		for za0002 := range z.Blocked {
+			bts, err = z.Blocked[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Blocked", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2142,7 +2279,10 @@ func (z *ChainView) Msgsize() (s int) {
 	for za0001 := range z.Quotas {
 		s += z.Quotas[za0001].Msgsize()
 	}
-	s += msgp.DurationSize
+	s += msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0002 := range z.Blocked {
+		s += z.Blocked[za0002].Msgsize()
+	}
 	return
 }
 
@@ -3682,6 +3822,72 @@ func (z *Get) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Get) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Wait.Msgsize() + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Glimpse) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Valued)
+	o, err = (*packedAmount)(&z.Value).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = msgp.AppendBool(o, z.Behind)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Glimpse) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Valued, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Valued")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAmount)(&z.Value).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Behind, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Glimpse) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -6286,8 +6492,8 @@ func (z *MemberReceipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -6517,6 +6723,24 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.NewTriggers)
+	if z.Sift == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Sift.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sift")
+			return
+		}
+	}
+	if z.Sifted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Sifted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Sifted")
+			return
+		}
+	}
 	return
 }
 
@@ -7140,6 +7364,44 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Sift = nil
+		} else {
+			if z.Sift == nil {
+				z.Sift = new(Sift)
+			}
+			bts, err = z.Sift.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sift")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Sifted = nil
+		} else {
+			if z.Sifted == nil {
+				z.Sifted = new(Sifted)
+			}
+			bts, err = z.Sifted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sifted")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7283,6 +7545,16 @@ func (z *Message) Msgsize() (s int) {
 		s += z.Resolved.Msgsize()
 	}
 	s += msgp.Uint64Size
+	if z.Sift == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Sift.Msgsize()
+	}
+	if z.Sifted == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Sifted.Msgsize()
+	}
 	return
 }
 
@@ -15356,6 +15628,672 @@ func (z *Shares) Msgsize() (s int) {
 	for za0001 := range z.Each {
 		s += z.Each[za0001].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Sift) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendInt(o, z.Turn)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
+	for za0001 := range z.Probes {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Probes[za0001].Probe.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes", za0001, "Probe")
+			return
+		}
+		o = msgp.AppendBool(o, z.Probes[za0001].Updated)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
+	for za0002 := range z.Orders {
+		o, err = z.Orders[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0002)
+			return
+		}
+	}
+	o = msgp.AppendBool(o, z.OfQueue)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sift) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Turn, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Turn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Probes) >= int(zb0002) {
+			z.Probes = (z.Probes)[:zb0002]
+		} else {
+			z.Probes = make([]SiftProbe, zb0002)
+		}
+		for za0001 := range z.Probes {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Probes", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Probes[za0001].Probe.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Probes", za0001, "Probe")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Probes[za0001].Updated, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Probes", za0001, "Updated")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Orders) >= int(zb0004) {
+			z.Orders = (z.Orders)[:zb0004]
+		} else {
+			z.Orders = make([]SiftOrder, zb0004)
+		}
+		for za0002 := range z.Orders {
+			bts, err = z.Orders[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OfQueue, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OfQueue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sift) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Probes {
+		s += 1 + z.Probes[za0001].Probe.Msgsize() + msgp.BoolSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Orders {
+		s += z.Orders[za0002].Msgsize()
+	}
+	s += msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SiftOrder) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	if z.Spec == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Spec.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spec")
+			return
+		}
+	}
+	o, err = (*packedAddress)(&z.From).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Guard")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SiftOrder) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Spec = nil
+		} else {
+			if z.Spec == nil {
+				z.Spec = new(order.Spec)
+			}
+			bts, err = z.Spec.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spec")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.From).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.Guard).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guard")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SiftOrder) Msgsize() (s int) {
+	s = 1
+	if z.Spec == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Spec.Msgsize()
+	}
+	s += (*packedAddress)(&z.From).Msgsize() + (*packedAddress)(&z.Guard).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z SiftOutcome) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SiftOutcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = SiftOutcome(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z SiftOutcome) Msgsize() (s int) {
+	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SiftProbe) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Probe.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Probe")
+		return
+	}
+	o = msgp.AppendBool(o, z.Updated)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SiftProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Probe.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Updated, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Updated")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SiftProbe) Msgsize() (s int) {
+	s = 1 + z.Probe.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Sifted) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Number)
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
+	for za0001 := range z.Probes {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBool(o, z.Probes[za0001].Valued)
+		o, err = (*packedAmount)(&z.Probes[za0001].Value).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes", za0001, "Value")
+			return
+		}
+		o = msgp.AppendBool(o, z.Probes[za0001].Behind)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
+	for za0002 := range z.Orders {
+		o, err = z.Orders[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0002)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sifted) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probes")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Probes) >= int(zb0002) {
+			z.Probes = (z.Probes)[:zb0002]
+		} else {
+			z.Probes = make([]Glimpse, zb0002)
+		}
+		for za0001 := range z.Probes {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Probes", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Probes[za0001].Valued, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Probes", za0001, "Valued")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = (*packedAmount)(&z.Probes[za0001].Value).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Probes", za0001, "Value")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Probes[za0001].Behind, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Probes", za0001, "Behind")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Orders) >= int(zb0004) {
+			z.Orders = (z.Orders)[:zb0004]
+		} else {
+			z.Orders = make([]Sifting, zb0004)
+		}
+		for za0002 := range z.Orders {
+			bts, err = z.Orders[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sifted) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Probes {
+		s += 1 + msgp.BoolSize + (*packedAmount)(&z.Probes[za0001].Value).Msgsize() + msgp.BoolSize
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Orders {
+		s += z.Orders[za0002].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Sifting) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint8(o, uint8(z.Outcome))
+	o = msgp.AppendInt(o, z.Condition)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Glimpse.Valued)
+	o, err = (*packedAmount)(&z.Glimpse.Value).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Glimpse", "Value")
+		return
+	}
+	o = msgp.AppendBool(o, z.Glimpse.Behind)
+	o, err = z.Failure.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Failure")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Sifting) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Outcome")
+				return
+			}
+			z.Outcome = SiftOutcome(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Condition, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Condition")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Glimpse")
+			return
+		}
+		for zb0003 > 0 {
+			z.Glimpse.Valued, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Glimpse", "Valued")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			bts, err = (*packedAmount)(&z.Glimpse.Value).UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Glimpse", "Value")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			z.Glimpse.Behind, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Glimpse", "Behind")
+				return
+			}
+			if zb0003--; zb0003 == 0 {
+				break
+			}
+			for ; zb0003 > 0; zb0003-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Failure.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Sifting) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.IntSize + 1 + msgp.BoolSize + (*packedAmount)(&z.Glimpse.Value).Msgsize() + msgp.BoolSize + z.Failure.Msgsize()
 	return
 }
 

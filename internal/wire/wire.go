@@ -85,6 +85,9 @@ type Message struct {
 
 	// From the leader to the follower of the chain with this ID, which then sends an Observation to learn of the triggers.
 	NewTriggers uint64
+	// From the leader to a chain's follower, and back.
+	Sift   *Sift
+	Sifted *Sifted
 }
 
 // Member is a voter of a shard.

@@ -1033,6 +1033,28 @@ export interface Endpoint {
 }
 
 /**
+ * Some stops that fail their checks alike.
+ */
+export interface Blocked {
+  reason: Reason;
+  detail: string;
+  /**
+   * `revertData` is all that the call reverted with, if it is known and at most 2,048 bytes. Decode it with the contract's ABI.
+   */
+  revertData?: Hex;
+  /**
+   * `to` and `selector` name the function that they call. They are left out where rarer causes are summed up.
+   */
+  to?: Address;
+  selector?: Hex;
+  stops: number;
+  /**
+   * `oldestMs` is for how long the first of them has been blocked.
+   */
+  oldestMs: number;
+}
+
+/**
  * One chain. It is healthy only while some lane of each shard takes orders. Where shards differ, it shows the least advanced and the least healthy, and only those limits that every shard is known to have.
  */
 export interface Chain {
@@ -1095,6 +1117,10 @@ export interface Chain {
    * `triggerAgeMs` is the age of the oldest reading of a resting trigger. It is left out while there is none.
    */
   triggerAgeMs?: number;
+  /**
+   * `blocked` counts the stops that have fired and cannot run, by cause, the commonest first. Their state is waiting.
+   */
+  blocked?: Blocked[];
 }
 
 /**

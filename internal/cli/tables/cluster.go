@@ -131,6 +131,7 @@ func (t table) chains(chains []client.Chain, faults []client.Warning) {
 			t.row(c.ChainID, time.Duration(c.TriggerAgeMS)*time.Millisecond)
 		}
 	}
+	t.blocked(chains)
 	t.row()
 	t.row("CHAIN", "URGENT", "NORMAL", "LOW", "DRAINS IN", "BASE FEE", "OURS", "TIP", "CEILING", "SPENT")
 	for _, c := range chains {
@@ -287,4 +288,20 @@ func census(nodes []client.Node) string {
 		summary += "; down: " + strings.Join(down, ", ")
 	}
 	return summary
+}
+
+func (t table) blocked(chains []client.Chain) {
+	if slices.ContainsFunc(chains, func(c client.Chain) bool { return len(c.Blocked) > 0 }) {
+		t.row()
+		t.row("CHAIN", "BLOCKED STOPS", "OLDEST", "CALL", "CAUSE")
+	}
+	for _, c := range chains {
+		for _, b := range c.Blocked {
+			call := "-"
+			if len(b.Selector) > 0 {
+				call = b.Selector.String() + " at " + b.To.Hex()
+			}
+			t.row(c.ChainID, b.Stops, (time.Duration(b.OldestMS) * time.Millisecond).Round(time.Second), call, text(&b.Failure))
+		}
+	}
 }

@@ -200,6 +200,7 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 			merged.Endpoints = endpointsOf(view.Quotas)
 		}
 		merged.TriggerAgeMS = max(merged.TriggerAgeMS, view.TriggerAge.Milliseconds())
+		merged.Blocked = addBlocked(merged.Blocked, view.Blocked)
 		merged.Queued += view.Queued
 		addQueue(&merged.Queue, &view.Queue)
 		spent.Add(&spent, &chain.Spent)

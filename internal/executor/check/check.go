@@ -51,9 +51,13 @@ func (p *Plan) Add(query chain.Query) int {
 }
 
 // Probe adds a read of a probe's call.
-func (p *Plan) Probe(probe *order.Probe) int {
+func (p *Plan) Probe(probe *order.Probe) int { return p.probe(probe, false) }
+
+// probe is Probe for one that may be read behind its source's update call.
+func (p *Plan) probe(probe *order.Probe, updated bool) int {
 	query := ProbeQuery(probe, p.ViewGas)
-	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data), firstWord: query.FirstWord, viewGas: query.ViewGas}
+	query.Updated = updated
+	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data), firstWord: query.FirstWord, viewGas: query.ViewGas, update: updated}
 	if probe.Append != nil {
 		read.feed = *probe.Append
 	}

@@ -27,19 +27,25 @@ var errNoOverrides = errors.New("the RPC endpoint refuses or ignores state overr
 var fundedHasher = common.FromHex("3331607f1c600957005b600035600052602060002060005260206000f3")
 
 func isCondition(q *chain.Query) bool {
-	return q.Kind == chain.Call && q.From == common.Address{} && q.Words != 0 && q.Call.To != chain.Creation
+	return q.Kind == chain.Call && (q.From == common.Address{} || q.Code != nil) && q.Words != 0 && q.Call.To != chain.Creation
 }
 
-// direct writes a condition's call. code, unless nil, is put at the address that it calls.
-func (r *request) direct(call *order.Call, code []byte, at order.BlockRef) {
-	var zero common.Address
+// direct writes a condition's call, or one of the lens. Its Code, unless nil, is put at the address that it calls.
+func (r *request) direct(q *chain.Query, at order.BlockRef) {
+	call := &q.Call
 	// Hardhat has another sender for a call that names none.
-	r.method("eth_call").text(`{"data":`).hex(call.Data).text(`,"to":`).hex(call.To[:]).text(`,"from":`).hex(zero[:])
+	r.method("eth_call").text(`{"data":`).hex(call.Data).text(`,"to":`).hex(call.To[:]).text(`,"from":`).hex(q.From[:])
 	r.text(`,"maxPriorityFeePerGas":"0x0","maxFeePerGas":`).quantity(highPrice).text("}").pin(at.Hash)
-	r.text(",{").hex(zero[:]).text(`:{"balance":` + ampleFunds + "}")
-	if code != nil {
-		r.text(",").hex(call.To[:]).text(`:{"code":`).hex(code)
-		if call.To != contracts.LensAddress { // It stands in for a guard, and pays for an update call.
+	r.text(",{")
+	if q.Code == nil || q.From != call.To {
+		r.hex(q.From[:]).text(`:{"balance":` + ampleFunds + "}")
+		if q.Code != nil {
+			r.text(",")
+		}
+	}
+	if q.Code != nil {
+		r.hex(call.To[:]).text(`:{"code":`).hex(q.Code)
+		if call.To != contracts.LensAddress { // It stands in for a guard or a sender, and pays for calls.
 			r.text(`,"balance":` + ampleFunds)
 		}
 		r.text("}")

@@ -18,6 +18,7 @@ import (
 // Views share calls of the lens, which are direct calls whose code comes from a state override. Each view gets its whole allowance
 // or is not reached, and those that a node's cap on gas leaves unreached go in further calls. No frame is reverted, so a call
 // that runs an update holds only the views that are to see what it stores.
+// A view with a sender is a rehearsal of an order's call. The lens then stands at that sender, or at the guard.
 
 const (
 	// maxLensData keeps the charge for a call's data well under any node's cap on gas.
@@ -30,20 +31,20 @@ var lensCode = contracts.LensCode()
 
 func isView(q *chain.Query) bool { return q.ViewGas != 0 }
 
-// company is equal for the views that may share a call of the lens. It is zero for those that follow no update.
+// company is equal for the views that may share a call of the lens. It is zero for the views that follow no update.
 type company struct {
-	guard, to  common.Address
-	value      uint256.Int
-	gas        uint64
-	data, tail string
+	from, guard, to common.Address
+	value           uint256.Int
+	gas             uint64
+	data, tail      string
 }
 
 func companyOf(q *chain.Query) company {
 	if q.Update == nil {
-		return company{}
+		return company{from: q.From, guard: q.Guard}
 	}
 	call := &q.Update.Call
-	return company{q.Guard, call.To, call.Value, q.Update.Gas, string(call.Data), string(q.Call.Data[len(q.Call.Data)-q.Appended:])}
+	return company{q.From, q.Guard, call.To, call.Value, q.Update.Gas, string(call.Data), string(q.Call.Data[len(q.Call.Data)-q.Appended:])}
 }
 
 // glance is one view of a lens call: a query's, or a part of one whose words lie far apart.
@@ -57,6 +58,9 @@ type glance struct {
 func glancesOf(q *chain.Query, index int) (glances []glance) {
 	own := len(q.Call.Data) - q.Appended
 	call := contracts.Call{To: q.Call.To, Gas: uint64(q.ViewGas), Data: q.Call.Data[:own], Tail: q.Call.Data[own:]}
+	if q.Simulates() {
+		return []glance{{contracts.View{Call: call, Rehearsal: &q.Call.Value}, index, 0, q}}
+	}
 	for skipped := 0; skipped < chain.WindowWords; skipped += contracts.MaxWords {
 		if words := bits.Len64(q.Words >> skipped & (1<<contracts.MaxWords - 1)); words > 0 {
 			glances = append(glances, glance{contracts.View{Call: call, FirstWord: q.FirstWord + uint32(skipped), Words: words}, index, skipped, q})
@@ -110,7 +114,7 @@ func (l lensCall) reading() *contracts.Reading {
 
 func (l lensCall) query() *chain.Query {
 	data, _ := l.reading().Encode() // An order's limits are within the lens's. Bad data would only leave its views unread.
-	return &chain.Query{Kind: chain.Call, Call: order.Call{To: cmp.Or(l[0].asked.Guard, contracts.LensAddress), Data: data}, Words: 1, Code: lensCode}
+	return &chain.Query{Kind: chain.Call, From: l[0].asked.From, Call: order.Call{To: cmp.Or(l[0].asked.Guard, l[0].asked.From, contracts.LensAddress), Data: data}, Words: 1, Code: lensCode}
 }
 
 // enter turns the answer to the call into those of its views, and returns the glances that were not reached.
@@ -159,6 +163,8 @@ func (g *glance) enter(result *contracts.Result, a *chain.Answer) {
 			a.Data = append(a.Data, make([]byte, max(from+len(result.Data)-len(a.Data), 0))...)
 			copy(a.Data[from:], result.Data)
 		}
+	case result.Outcome != contracts.Reverted: // A rehearsal's contract has no code.
+		*a = chain.Answer{Limit: chain.NoMethod, Detail: "the lens cannot make its call"}
 	case g.MayHaveRunOut(result.GasUsed): // More gas might give it a value, and warm storage would in other company.
 		*a = chain.Answer{Status: chain.Reverted, Limit: chain.OutOfGas, Detail: "it used all of its view_gas or nearly, or tried to change state"}
 	default:

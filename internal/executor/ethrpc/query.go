@@ -20,7 +20,7 @@ func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 		case q.Time != 0:
 			r.timed(q, at)
 		case isCondition(q):
-			r.direct(&q.Call, q.Code, at)
+			r.direct(q, at)
 		default:
 			r.method("eth_call").call(q).pin(at.Hash)
 		}

@@ -57,10 +57,12 @@ func (c *Client) BlockOn(ctx context.Context, witness *endpoint.Endpoint, number
 func (c *Client) LensOn(ctx context.Context, witness *endpoint.Endpoint, at order.BlockRef, code, data []byte) ([]byte, error) {
 	return askWitness(ctx, c, witness, func(e *remote) (result []byte, err error) {
 		err = c.exchange(ctx, e, batch{
-			size:  1,
-			most:  maxLensReply,
-			write: func(r *request, _ int) { r.direct(&order.Call{To: contracts.LensAddress, Data: data}, code, at) },
-			read:  decoding(func(d *decoder, _ int, v *fastjson.Value) { result = d.bytes(v) }),
+			size: 1,
+			most: maxLensReply,
+			write: func(r *request, _ int) {
+				r.direct(&chain.Query{Call: order.Call{To: contracts.LensAddress, Data: data}, Code: code}, at)
+			},
+			read: decoding(func(d *decoder, _ int, v *fastjson.Value) { result = d.bytes(v) }),
 		})
 		return result, err
 	})

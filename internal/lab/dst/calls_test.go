@@ -17,7 +17,9 @@ type callFaults struct {
 	feeCapped *node
 	// unreadable nodes refuse to run any trade.
 	unreadable bool
-	source     source
+	// refusesCode means that a trade reverts for a sender that has code, as each has in a sift.
+	refusesCode bool
+	source      source
 }
 
 var verdictFaults = []fault{

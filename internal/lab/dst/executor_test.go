@@ -134,6 +134,7 @@ func (e *executor) fromLeader(m *wire.Message) {
 		if held := e.lane(m.Work.Lane, m.Work.Epoch); held != nil {
 			for _, item := range m.Work.Items {
 				held.given[item.Order] = item.Spec
+				e.w.counts["orders handed out"]++
 			}
 			held.step(func(now time.Duration) { held.core.Work(m.Work, now) })
 		}
@@ -146,6 +147,8 @@ func (e *executor) fromLeader(m *wire.Message) {
 		}
 	case m.Look != nil:
 		e.look(m.Look)
+	case m.Sift != nil:
+		e.sift(m.Sift)
 	}
 }
 

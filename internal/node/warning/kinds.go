@@ -170,6 +170,11 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "More than 10 calls, and more than 5% of those mined, have reverted and paid for gas. Or more than 100 orders, and more than were mined, have failed their simulation.",
 		Advice: "Read some revert reasons with `kestrel order KEY`. If the contract is paused or someone is burning your gas, pause the chain.",
 	},
+	wire.StopsBlocked: {
+		Urgent: true,
+		Why:    "Stops have fired, and their calls have reverted alike for 20 s: 100 of them, or more than 10 with no order of that function signed since. Their positions are unprotected.",
+		Advice: "`kestrel status` counts them by cause. Look for a halted venue or a missing role. They run by themselves once that is mended. Cancel those that never can.",
+	},
 	wire.TriggersUnreadable: {
 		Why:    "Some triggers' calls give no value, so their orders cannot fire whatever the price does.",
 		Advice: "Each such order shows the cause as its last check. Have its owner revise or cancel it, or add a faster endpoint if the call is not answered.",

@@ -35,6 +35,7 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 			c.symptoms.count(change, now.Monotonic)
 			c.progress.note(change.New)
 			c.book.note(change)
+			c.blocked().Changed(change.Old, change.New)
 		}
 		l.schedule.Changed(change, now)
 		if movesRun(change) {

@@ -47,6 +47,7 @@ type following struct {
 	// see all that the chain shows of a lost history, and know which lanes had started before it.
 	deferred bool
 	book     book
+	sifting  sifting
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
 	// replaced, never changed.
 	unreadable map[common.Hash]*order.LastCheck

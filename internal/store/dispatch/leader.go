@@ -192,6 +192,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.schedule.AwaitAnswers(l.answerWait)
 	l.trackLanes()
 	l.trackWatches()
+	l.inheritBlocked()
 	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) { l.restartNoted = true })
@@ -269,6 +270,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.hearVouch(m.Vouch)
 	case m.Look != nil && executor:
 		l.hearLook(m.Look)
+	case m.Sifted != nil && executor:
+		l.hearSifted(m.Sifted)
 	}
 }
 
@@ -296,6 +299,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 			next = min(next, l.schedule.HandOut(c.queue, now))
 		}
 		l.tellWatches(c)
+		l.stepSifts(c)
 	}
 	return min(next, l.sendProposal())
 }

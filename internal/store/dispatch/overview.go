@@ -29,7 +29,7 @@ func (l *Leader) Overview() *wire.Overview {
 	for _, c := range l.chains {
 		view.Chains = append(view.Chains, wire.ChainView{
 			Chain: *c.state, Health: l.chainHealth(c), Queued: c.queue.Queued(), Queue: c.queue.View(), Retired: c.retired(),
-			Quotas: l.quotaViews(c.state.ID), TriggerAge: l.triggerAge(c),
+			Quotas: l.quotaViews(c.state.ID), TriggerAge: l.triggerAge(c), Blocked: c.blocked().View(l.now.Wall),
 		})
 		for _, ln := range c.lanes {
 			view.Lanes = append(view.Lanes, l.laneView(ln))

@@ -55,7 +55,7 @@ func (l *Leader) mayWatch(spec *order.Spec, token string) bool {
 // used returns how much of the bounds on memory and on waiting orders is used, for a token with this share.
 // Orders that fell due past max_queued still count as waiting, since nothing refuses them then.
 func (l *Leader) used(own ledger.Share) (memory, waiting float64) {
-	resting := int(l.ledger.Counts()[order.Waiting]) + l.schedule.SetAside() + l.schedule.Excess()
+	resting := int(l.ledger.Counts()[order.Waiting]) + l.schedule.AsWaiting()
 	return schedule.Used(l.ledger.SpecBytes(), own.Bytes, cmp.Or(l.cfg.MaxBytes, maxSpecBytes)), schedule.Used(resting, own.Unsigned, l.cfg.Tuning.MaxWaiting)
 }
 

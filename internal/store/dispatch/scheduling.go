@@ -50,6 +50,7 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln := l.lanes[r.Lane]; ln != nil && ln.holder == s && ln.state.Epoch == r.Epoch {
 		l.schedule.Ready(ln.queue, r, l.now)
 		l.noteUnfedSlots(ln, r.Findings)
+		ln.chain.hearChecksAside(r.Findings)
 		if swamped := l.swamped(s, &ln.lease); ln.unread > 0 && !ln.granting {
 			ln.settleUnread()
 			if swamped {
@@ -68,6 +69,7 @@ func (l *Leader) reviewQueues() {
 		if rules := l.ownRules(c); rules != nil {
 			c.queue.Ceiling = rules.Ceilings.Call
 		}
+		c.sifting.callTime = l.quotas[c.state.ID].CallTime(l.quotaClock())
 		if l.schedule.Tick(c.queue, l.now) {
 			for _, ln := range c.lanes {
 				l.touch(ln)

@@ -146,6 +146,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		for i := range op.Rulings {
 			l.legally(func() { l.rule(&op.Rulings[i]) })
 		}
+	case op.Wake != nil:
+		l.wake(op.Wake)
 	case op.Stall != nil:
 		l.noteStall(op.Stall)
 	case op.Window != nil:

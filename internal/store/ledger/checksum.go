@@ -110,6 +110,9 @@ func (b summand) order(o *order.Order) summand {
 	}
 	if check := o.LastCheck; check != nil {
 		b = b.numbers(check.Block, uint64(check.RestUntil))
+		if check.BlockedSince != 0 {
+			b = b.numbers(uint64(check.BlockedSince))
+		}
 		if check.RefusedSince != 0 {
 			b = b.numbers(uint64(check.RefusedSince))
 		}

@@ -284,8 +284,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 38
-	o = append(o, 0xdc, 0x0, 0x26)
+	// array header, size 39
+	o = append(o, 0xdc, 0x0, 0x27)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -533,6 +533,15 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Resolved.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Resolved")
+			return
+		}
+	}
+	if z.Wake == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Wake.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Wake")
 			return
 		}
 	}
@@ -1317,6 +1326,25 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Wake = nil
+		} else {
+			if z.Wake == nil {
+				z.Wake = new(Wake)
+			}
+			bts, err = z.Wake.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Wake")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1456,6 +1484,11 @@ func (z *Op) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Resolved.Msgsize()
+	}
+	if z.Wake == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Wake.Msgsize()
 	}
 	return
 }
@@ -1868,5 +1901,177 @@ func (z *Submission) Msgsize() (s int) {
 		s += z.Spec.Msgsize()
 	}
 	s += z.Refusal.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Wake) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
+	for za0001 := range z.Orders {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Orders[za0001].Order.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0001, "Order")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Orders[za0001].Revision)
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendBool(o, z.Unfired)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Wake) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if cap(z.Orders) >= int(zb0002) {
+			z.Orders = (z.Orders)[:zb0002]
+		} else {
+			z.Orders = make([]Woken, zb0002)
+		}
+		for za0001 := range z.Orders {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Orders[za0001].Order.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Order")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Orders[za0001].Revision, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Revision")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unfired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unfired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Wake) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Orders {
+		s += 1 + z.Orders[za0001].Order.Msgsize() + msgp.Uint64Size
+	}
+	s += msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Woken) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Revision)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Woken) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Order.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Woken) Msgsize() (s int) {
+	s = 1 + z.Order.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
-//msgp:vartuple Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
+//msgp:vartuple Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -90,6 +90,8 @@ type Op struct {
 	// Watch, which is in the name of By, and Resolved count from version 8.
 	Watch    *wire.WatchChange
 	Resolved *wire.Resolved
+	// Wake counts from version 8.
+	Wake *Wake
 
 	// proven may hold a proof for each transaction of Journal. It is not in the log.
 	proven []proof
@@ -158,6 +160,19 @@ type Ruling struct {
 	Doom *order.Doom
 	// RefusedSince goes with a delay too. It counts from version 8.
 	RefusedSince order.Time
+}
+
+// Wake queues blocked stops, for checks at Block or later. If they are Unfired, they rest on their triggers instead.
+type Wake struct {
+	Orders  []Woken
+	Block   uint64
+	Unfired bool
+}
+
+// Woken is one of those.
+type Woken struct {
+	Order    order.ID
+	Revision uint64
 }
 
 // Outcome is what came of one Op.

@@ -178,7 +178,7 @@ func TestWickDoesNotDeleteAStop(t *testing.T) {
 	run(t, func(r *rig) {
 		r.submit(spec("stop", func(s *order.Spec) { s.Trigger = &order.Condition{Op: order.Lte, Value: *uint256.NewInt(5)} }), wire.Saved)
 		r.read(uint256.NewInt(5))
-		r.do(ledger.Op{Rulings: []ledger.Ruling{{Order: 1, Block: firstBlock + 1, Failure: order.Failure{Reason: order.PreconditionFailed}}}})
+		r.do(ledger.Op{Rulings: []ledger.Ruling{{Order: 1, Block: firstBlock + 1, Failure: order.Failure{Reason: order.PreconditionFailed}, TriggerFalse: true}}})
 		r.pass(48 * time.Hour)
 		r.expect("stop", order.Waiting, "")
 		r.read(uint256.NewInt(4))

@@ -255,8 +255,10 @@ func (l *Ledger) rule(r *Ruling) {
 		l.update(o, func(o *order.Order) { o.LastCheck = check })
 	case mayPass && r.Block < o.MinBlock: // The check is older than the order's reason to act.
 	case mayPass && o.Spec.Trigger != nil:
-		if !r.TriggerFalse {
-			check.RestUntil = restUntil(o.LastCheck, l.now)
+		if !r.TriggerFalse && l.version >= BlocksFrom {
+			check.BlockedSince = cmp.Or(o.BlockedSince(), l.now)
+		} else if !r.TriggerFalse {
+			check.RestUntil = restUntil7(o.LastCheck, l.now)
 		}
 		l.update(o, func(o *order.Order) { o.State, o.LastCheck = order.Waiting, check })
 	default:

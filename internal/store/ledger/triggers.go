@@ -21,11 +21,8 @@ const (
 	// restAfterCheck is how long a failed check holds for its block's number. A reorg may put
 	// another block there, and on a chain without empty blocks no later one need come.
 	restAfterCheck = 5 * time.Second
-	// An order whose trigger stays true while its checks fail rests for a share of the time that they
-	// have been failing, and at most for maxRest. A failure after a gap of streakGap starts afresh.
-	restShare = 4
-	maxRest   = 5 * time.Second
-	streakGap = 30 * time.Second
+	// maxRest is the longest that any check keeps an order from firing.
+	maxRest = 5 * time.Second
 )
 
 // triggers indexes one chain's resting orders by probe, then by threshold, so that a reading costs
@@ -88,7 +85,9 @@ func (a threshold) before(b threshold) bool {
 	return cmp.Or(cmp.Compare(a.class(), b.class()), order.Compare(&a.Value, &b.Value, a.Signed), cmp.Compare(a.id, b.id)) < 0
 }
 
-func resting(o *order.Order) bool { return o != nil && o.State == order.Waiting && !o.Scheduled }
+func resting(o *order.Order) bool {
+	return o != nil && o.State == order.Waiting && !o.Scheduled && !o.Blocked()
+}
 
 // mayRest reports whether an order rests, or could yet.
 func mayRest(o *order.Order) bool {
@@ -121,7 +120,7 @@ func (t *triggers) add(o *order.Order) {
 			t.early = NewTree(earlyOrder.before)
 		}
 		t.added++
-		w = &watch{number: t.added, probe: o.Spec.Trigger.Probe, owner: watchOwner(o.Spec), token: o.SubmittedBy, orders: NewTree(threshold.before)}
+		w = &watch{number: t.added, probe: o.Spec.Trigger.Probe, owner: o.Spec.Share(), token: o.SubmittedBy, orders: NewTree(threshold.before)}
 		t.watches[name] = w
 		t.count(w, 1)
 	}
@@ -214,15 +213,6 @@ func (l *Ledger) restsAfter(check *order.LastCheck, block uint64) bool {
 		return false // A check that was dated far ahead must not disarm its order for that long.
 	}
 	return (l.now < check.RestUntil || check.Block >= block && l.now < check.At.Add(restAfterCheck))
-}
-
-// restUntil backs off an order that failed a check with its trigger true. A stop whose position is
-// closed would otherwise be fired, checked and sent back on every block, ahead of orders that can act.
-func restUntil(last *order.LastCheck, now order.Time) order.Time {
-	if last == nil || last.RestUntil == 0 || now > last.At.Add(streakGap) {
-		return now
-	}
-	return min(now+(last.RestUntil-last.At)+(now-last.At)/restShare, now.Add(maxRest))
 }
 
 // CanWatch reports whether a probe is watched already, or there is room for it.

@@ -63,10 +63,10 @@ func TestAFullStoreTakesOnlyRevisionsThatDoNotGrow(t *testing.T) {
 	})
 }
 
-func TestAnOrderThatKeepsFailingIsFiredLessOftenUnlessItsTriggerIsTheCause(t *testing.T) {
+func TestInVersion7AnOrderThatKeepsFailingIsFiredLessOftenUnlessItsTriggerIsTheCause(t *testing.T) {
 	const blocks, blockTime = 240, 250 * time.Millisecond
 	for triggerFalse, want := range map[bool][2]int{true: {blocks, blocks}, false: {12, 30}} {
-		run(t, func(r *rig) {
+		runAt(t, 7, func(r *rig) {
 			r.submit(spec("stop", func(s *order.Spec) { s.Trigger = &order.Condition{Op: order.Eq} }), wire.Saved)
 			var fired []int
 			for i := range blocks {

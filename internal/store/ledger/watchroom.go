@@ -28,10 +28,6 @@ func (r watchRoom) plus(more watchRoom) watchRoom {
 
 func (t *triggers) room() watchRoom { return watchRoom{len(t.watches), t.bytes} }
 
-func watchOwner(spec *order.Spec) order.TagHash {
-	return order.HashTag(cmp.Or(order.Tag(spec.Key), spec.Key))
-}
-
 // count adds a watch to the totals, or with a sign of -1 takes it off.
 func (t *triggers) count(w *watch, sign int) {
 	size := sign * probeSize(&w.probe)
@@ -71,7 +67,7 @@ func (l *Ledger) WatchedFor(spec *order.Spec, token string, claims *Claims) (all
 	if c == nil || c.triggers.watches[name] != nil || claimed.watches[name] != nil {
 		return 0, 0, 0
 	}
-	t, tag, most := &c.triggers, watchOwner(spec), l.watchLimit()
+	t, tag, most := &c.triggers, spec.Share(), l.watchLimit()
 	return t.room().plus(claimed.room()).part(most), t.taken[tag].plus(claimed.taken[tag]).part(most), t.takenBy[token].plus(claimed.takenBy[token]).part(most)
 }
 
@@ -88,7 +84,7 @@ func (l *Ledger) Claim(spec *order.Spec, token string, claims *Claims) {
 		claims.chains[spec.ChainID] = &triggers{watches: map[common.Hash]*watch{}, taken: map[order.TagHash]watchRoom{}, takenBy: map[string]watchRoom{}}
 	}
 	if t := claims.chains[spec.ChainID]; t.watches[name] == nil {
-		t.watches[name], claims.first[spec] = &watch{probe: spec.Trigger.Probe, owner: watchOwner(spec), token: token}, name
+		t.watches[name], claims.first[spec] = &watch{probe: spec.Trigger.Probe, owner: spec.Share(), token: token}, name
 		t.count(t.watches[name], 1)
 	}
 }

@@ -21,26 +21,61 @@ const (
 	stretch = 10
 )
 
+// takenRoom counts the tickets of a chain that max_queued bounds. Stops are not among them: nobody chooses when those
+// fire, and they count against max_waiting as they did at rest.
+type takenRoom struct {
+	// tickets counts them all, and few, by priority, those among the first fewTickets of their tag.
+	tickets int
+	few     [order.Priorities]int
+	// forbidden wait for the policy, and unfed for a source.
+	forbidden, unfed int
+}
+
+// count adds a ticket, or with a sign of -1 takes it off.
+func (r *takenRoom) count(t *Ticket, sign int) {
+	if t.order.Spec.Trigger != nil {
+		return
+	}
+	if min(t.tag.takenRoom, t.tag.takenRoom+sign) < fewTickets {
+		r.few[t.priority()] += sign
+	}
+	r.tickets, t.tag.takenRoom = r.tickets+sign, t.tag.takenRoom+sign
+}
+
+// countNap is count for a ticket's sleep.
+func (r *takenRoom) countNap(t *Ticket, sign int) {
+	switch {
+	case t.order.Spec.Trigger != nil:
+	case t.nap.reason == wire.ForPolicy:
+		r.forbidden += sign
+	case t.nap.reason == wire.ForSource:
+		r.unfed += sign
+	}
+}
+
+func (r *takenRoom) due() int { return r.tickets - r.forbidden - r.unfed }
+
 // HasRoom reports whether a due order may be accepted. Once max_queued wait, each higher priority still
 // has that much room for the tags that have only a few.
 func (s *Scheduler) HasRoom(spec *order.Spec) bool {
-	c := s.Chain(spec.ChainID)
-	queued := c.Queued() - c.setAside()
+	c, most := s.Chain(spec.ChainID), s.tuning.MaxQueued
+	queued := c.takenRoom.due()
 	if spec.Fetches() { // Nothing else would bound those that wait for a source.
-		queued += c.sleeping[wire.ForSource]
+		queued += c.takenRoom.unfed
 	}
-	if queued < s.tuning.MaxQueued {
+	if queued < most {
 		return true
 	}
-	l := &c.lines[spec.Priority]
-	own := l.tags[tagOf(spec)]
-	return spec.Priority != order.Low && l.few < s.tuning.MaxQueued && (own == nil || own.tickets < min(fewTickets, s.tuning.MaxQueued))
+	own := c.lines[spec.Priority].tags[spec.Share()]
+	isSmall := own == nil || own.takenRoom < min(fewTickets, most)
+	return spec.Priority != order.Low && isSmall && (c.takenRoom.few[spec.Priority] < most || queued < 2*most)
 }
 
-// Excess counts the due orders that are past their chain's max_queued.
-func (s *Scheduler) Excess() (count int) {
+// AsWaiting counts the queued orders that count against max_waiting: stops, those that wait for the policy or for a source,
+// and those that are past their chain's max_queued.
+func (s *Scheduler) AsWaiting() (count int) {
 	for _, c := range s.chains {
-		count += max(c.Queued()-c.setAside()-s.tuning.MaxQueued, 0)
+		count += c.Queued() - min(c.takenRoom.due(), s.tuning.MaxQueued)
 	}
 	return count
 }
@@ -65,10 +100,10 @@ func (r *Ration) Take(spec *order.Spec, used float64, now time.Duration) bool {
 	if now >= r.until {
 		r.added, r.until = map[order.TagHash]int{}, now+rationPeriod
 	}
-	added := r.added[tagOf(spec)] + 1 + spec.Msgsize()/rationBytes
+	added := r.added[spec.Share()] + 1 + spec.Msgsize()/rationBytes
 	if used >= 1 || spec.Priority == order.Low || added > fewTickets {
 		return false
 	}
-	r.added[tagOf(spec)] = added
+	r.added[spec.Share()] = added
 	return true
 }

@@ -39,8 +39,10 @@ type Chain struct {
 	named      *tickets
 	namedAt    time.Duration
 	sleeping   map[wire.Obstacle]int
+	takenRoom  takenRoom
 	quarantine quarantine
 	failing    failingLine
+	crowds     crowds
 	holding    holding
 	vanguard   vanguard
 	// mendedAt is when the orders of a source that had mended were last woken.

@@ -72,6 +72,10 @@ func (s *Scheduler) weighDoom(t *Ticket, r *rulings) {
 
 // rule takes a ticket out of the queue until a ruling on it has been applied.
 func (s *Scheduler) rule(t *Ticket, verdict *wire.Verdict, r *rulings) {
+	reason := verdict.Failure.Reason
+	if (reason == order.PreconditionFailed || reason == order.SimulationReverted) && t.order.Spec.Trigger != nil && !verdict.TriggerFalse {
+		t.chain.crowds.failed(t.order.Spec, &verdict.Failure, s.now.Monotonic)
+	}
 	s.enter(t, ruled)
 	r.tickets = append(r.tickets, t)
 	r.add(t, verdict.Block, verdict.Failure).TriggerFalse = verdict.TriggerFalse

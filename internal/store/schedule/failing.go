@@ -13,14 +13,14 @@ import (
 // So while checks are scarce they leave their lines, and come back in turn: one for every three other orders that are
 // checked, or as a batch while three quarters of the lanes have nothing to do.
 //
-// They wait in files, by doubt and priority, and the files take turns. So thousands that fail for ever hold up no order that
+// They wait in files, by doubt and priority, and the files take turns. So thousands that their own limits keep out hold up no order that
 // only met an outage, is only like them, or has a lower priority.
 
 const (
 	// failingPart is one in how many checks they get.
 	failingPart = 4
-	// An order is failing after failingNaps checks with no verdict. So is a stop that has failed and fired again within refiring.
-	failingNaps, refiring = 2, time.Minute
+	// An order is failing after failingNaps checks with no verdict.
+	failingNaps = 2
 	// mendedEarns is how many more may follow one that has gone through, since they may have shared its cause.
 	mendedEarns = 2
 )
@@ -35,7 +35,6 @@ const (
 	hadNoVerdict
 	// awaitsConfirmation has failed a check, and the next may end it.
 	awaitsConfirmation
-	firedAgain
 	keptOutByItsLimits
 	doubts
 
@@ -85,9 +84,7 @@ func (t *Ticket) failing() bool {
 }
 
 func (t *Ticket) doubt() doubt {
-	switch check := t.order.LastCheck; {
-	case check != nil && check.RestUntil != 0 && t.order.DueAt.Sub(check.At) < refiring:
-		return firedAgain
+	switch {
 	case t.failures.Strength != 0:
 		return awaitsConfirmation
 	case t.naps >= failingNaps && t.keptOut:

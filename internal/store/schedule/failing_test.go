@@ -9,22 +9,20 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// queueRefired queues a stop that has failed and fired again.
-func (r *rig) queueRefired(key string) {
-	r.markRefired(r.submit(order.Spec{Key: key, Trigger: new(order.Condition)}))
+// queueKeptOut queues a stop that its own limits have kept out.
+func (r *rig) queueKeptOut(key string) {
+	r.markKeptOut(r.submit(order.Spec{Key: key, Trigger: new(order.Condition)}))
 }
 
-func (r *rig) markRefired(id order.ID) {
-	r.change(id, func(o *order.Order) {
-		o.DueAt, o.LastCheck = r.clock.Wall, &order.LastCheck{At: r.clock.Wall, RestUntil: r.clock.Wall}
-	})
+func (r *rig) markKeptOut(id order.ID) {
+	r.tickets[id].naps, r.tickets[id].keptOut = failingNaps, true
 }
 
-// Stops that revert in simulation fire again as soon as they rest. A quota leaves room for four checks in each 100 ms.
+// A quota leaves room for four checks in each 100 ms.
 func TestStopsThatKeepFailingGetAQuarterOfTheChecks(t *testing.T) {
 	r := newRig(1)
 	for i := range 3000 {
-		r.queueRefired(fmt.Sprint("stop", i))
+		r.queueKeptOut(fmt.Sprint("stop", i))
 	}
 	for i := range 1000 {
 		r.submit(order.Spec{Key: fmt.Sprint("sound", i)})
@@ -51,7 +49,7 @@ func TestStopsThatKeepFailingGetAQuarterOfTheChecks(t *testing.T) {
 func TestAFailingOrderThatPassesKeepsItsTurnForTheSecondCheck(t *testing.T) {
 	r := newRig(1)
 	for i := range 500 {
-		r.queueRefired(fmt.Sprint("stop", i))
+		r.queueKeptOut(fmt.Sprint("stop", i))
 	}
 	var mended string
 	var checked []string
@@ -71,7 +69,7 @@ func TestAFailingOrderThatPassesKeepsItsTurnForTheSecondCheck(t *testing.T) {
 	}
 }
 
-// Urgent stops on closed positions fail for ever. An order that joins them for another cause, or at another priority, must not stand behind them all.
+// Urgent stops are kept out for ever. An order that joins them for another cause, or at another priority, must not stand behind them all.
 func TestStopsThatKeepFailingStarveNoOtherOrderOfItsTurn(t *testing.T) {
 	stop := func(key string, priority order.Priority) order.Spec {
 		return order.Spec{Key: key, Priority: priority, Trigger: new(order.Condition)}
@@ -82,12 +80,12 @@ func TestStopsThatKeepFailingStarveNoOtherOrderOfItsTurn(t *testing.T) {
 	}{
 		"it met an outage":        {func(r *rig) { r.submit(order.Spec{Key: "sound"}) }, failingNaps},
 		"it is of their kind":     {func(r *rig) { r.submit(stop("sound", order.Urgent)) }, 0},
-		"it has a lower priority": {func(r *rig) { r.queueRefired("sound") }, 0},
+		"it has a lower priority": {func(r *rig) { r.queueKeptOut("sound") }, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, checks := newRig(1), 0
 			for i := range 3000 {
-				r.markRefired(r.submit(stop(fmt.Sprint("closed", i), order.Urgent)))
+				r.markKeptOut(r.submit(stop(fmt.Sprint("closed", i), order.Urgent)))
 			}
 			r.verdict = func(spec *order.Spec) *wire.Verdict {
 				if spec.Key != "sound" {

@@ -359,6 +359,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		return s.passOver(f, t)
 	case t.isSuspect() && !f.closing:
 		s.keepForLast(f, t)
+	case s.awaitsSift(t, &item):
+		s.holdForSift(t)
 	case t.makesWay(f.limit - len(f.items)):
 		s.awaitTurn(t)
 	default:

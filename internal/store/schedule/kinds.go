@@ -60,7 +60,7 @@ func (l *failingLine) failed(t *Ticket, now time.Duration) {
 }
 
 func (l *failingLine) ofFailingKind(t *Ticket) bool {
-	return len(l.streaks) > 0 && l.streaks[kindOf(t.order.Spec)].orders >= streakOfFailing
+	return len(l.streaks) > 0 && !t.wasSifted() && l.streaks[kindOf(t.order.Spec)].orders >= streakOfFailing
 }
 
 func (l *failingLine) forgetStreaks(now time.Duration) {
@@ -69,12 +69,16 @@ func (l *failingLine) forgetStreaks(now time.Duration) {
 
 // gotThrough ends the streak of a ticket's kind, and gives their places back to those that waited only for that.
 func (s *Scheduler) gotThrough(t *Ticket) {
+	if !t.wasSifted() {
+		t.chain.crowds.passed(t)
+	}
 	line := &t.chain.failing
 	if len(line.streaks) == 0 {
 		return
 	}
-	held := line.ofFailingKind(t)
-	delete(line.streaks, kindOf(t.order.Spec))
+	kind := kindOf(t.order.Spec)
+	held := line.streaks[kind].orders >= streakOfFailing
+	delete(line.streaks, kind)
 	if !held {
 		return
 	}

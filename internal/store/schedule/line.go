@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"sort"
 	"time"
 
@@ -29,6 +28,8 @@ const maxFloods = 16
 type tag struct {
 	hash    order.TagHash
 	tickets int
+	// takenRoom is how many of those its chain's takenRoom counts.
+	takenRoom int
 	// first is its oldest ready ticket, and rest has the others. Most tags never have two, and so never need a tree.
 	first *Ticket
 	rest  *btree.BTreeG[*Ticket]
@@ -91,19 +92,15 @@ func newLine() line {
 	return line{tags: map[order.TagHash]*tag{}, turns: ledger.NewTree(func(a, b place) bool { return a.turn.before(b.turn) })}
 }
 
-// tagOf returns that under which an order shares the chain. As for shards, a key without a tag is its own.
-func tagOf(spec *order.Spec) order.TagHash {
-	return order.HashTag(cmp.Or(order.Tag(spec.Key), spec.Key))
-}
-
 // join counts a new ticket.
 func (l *line) join(t *Ticket) {
-	hash := tagOf(t.order.Spec)
+	hash := t.order.Spec.Share()
 	if t.tag = l.tags[hash]; t.tag == nil {
 		t.tag = &tag{hash: hash}
 		l.tags[hash] = t.tag
 	}
 	l.tickets++
+	t.chain.takenRoom.count(t, 1)
 	if t.tag.tickets++; t.tag.tickets <= fewTickets {
 		l.few++
 	}
@@ -111,6 +108,7 @@ func (l *line) join(t *Ticket) {
 
 func (l *line) leave(t *Ticket) {
 	l.tickets--
+	t.chain.takenRoom.count(t, -1)
 	if t.tag.tickets--; t.tag.tickets < fewTickets {
 		l.few--
 	}

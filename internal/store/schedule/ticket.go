@@ -97,6 +97,8 @@ type Ticket struct {
 	measuredUntil time.Duration
 	// recalls counts the times that it was called back because a lower priority had passed it.
 	recalls int
+	// sifts counts those that it has had, and is mostSifts once it needs no more.
+	sifts int
 	// let means that it is failing, and its turn has come.
 	let bool
 	// inStreak means that a failure of its has been counted for its kind.
@@ -145,6 +147,8 @@ type nap struct {
 	lane *Lane
 	// keepsTurn means that the orders behind it in its groups wait too.
 	keepsTurn bool
+	// forSift means that its chain's crowds hold it.
+	forSift bool
 	// failing, unless zero, is its place among the failing orders that wait for their turn.
 	failing failingPlace
 	// sources names those that it waits for, and ids its feeds there.
@@ -207,6 +211,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 			c.failing.waiting.Delete(t)
 		}
 		c.sleeping[t.nap.reason]--
+		c.takenRoom.countNap(t, -1)
 		c.unfedOf.add(&t.nap, -1)
 		if t.nap.lane != nil {
 			t.nap.lane.tied.Delete(t)
@@ -248,6 +253,7 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.asleep.Set(t)
 	t.noteSilent()
 	t.chain.sleeping[n.reason]++
+	t.chain.takenRoom.countNap(t, 1)
 	t.chain.unfedOf.add(&n, 1)
 	if n.block != 0 {
 		t.chain.forBlock.Set(t)

@@ -27,7 +27,7 @@ func (c *Chain) Movable() int {
 	return count
 }
 
-// SetAside returns how many queued orders wait for the policy or for a source. They count against max_waiting, not max_queued.
+// SetAside returns how many queued orders wait for the policy or for a source.
 func (s *Scheduler) SetAside() (count int) {
 	for _, c := range s.chains {
 		count += c.setAside()

@@ -1,0 +1,292 @@
+package blocked
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	step, blockTime = 50 * time.Millisecond, time.Second
+	// A sift is answered after siftTime.
+	siftTime = 200 * time.Millisecond
+)
+
+// rig plays a Book's leader and its follower. A probe's Word is the place of its value, and a call reverts while the
+// first value is below its own.
+type rig struct {
+	*Book
+	pace   Pace
+	values map[uint32]int64
+	// halted makes every call revert. misreads makes them do so in sifts alone, and misleads in checks alone.
+	halted, misreads, misleads bool
+	orders                     []*order.Order
+	pending                    []*Sift
+	// sifts, their calls, checks and writes are what it has cost.
+	sifts, calls, checks, writes int
+	wokenAt                      map[order.ID]time.Duration
+}
+
+func newRig() *rig {
+	return &rig{Book: New(), pace: Pace{Now: time.Second}, values: map[uint32]int64{}, wokenAt: map[order.ID]time.Duration{}}
+}
+
+func word(n int64) uint256.Int {
+	high := uint64(n >> 63)
+	return uint256.Int{uint64(n), high, high, high}
+}
+
+func condition(place uint32, op order.Op, bound int64) order.Condition {
+	return order.Condition{Probe: order.Probe{Word: place}, Op: op, Signed: op >= order.Lt, Value: word(bound)}
+}
+
+var fired = condition(0, order.Lte, 1000)
+
+func (r *rig) wall() order.Time { return order.Time(0).Add(r.pace.Now) }
+
+// block adds a stop whose call needs a price.
+func (r *rig) block(tag string, price uint64, preconditions ...order.Condition) *order.Order {
+	spec := &order.Spec{Key: "{" + tag + "}", Trigger: &fired, Preconditions: preconditions, Call: order.Call{Value: uint256.Int{price}}}
+	o := &order.Order{ID: order.ID(len(r.orders) + 1), Spec: spec, State: order.Waiting}
+	o.LastCheck = &order.LastCheck{BlockedSince: r.wall(), Failure: r.find(spec, false).Failure}
+	r.orders = append(r.orders, o)
+	r.Changed(nil, o)
+	return o
+}
+
+func (r *rig) glimpse(probe *order.Probe) wire.Glimpse {
+	return wire.Glimpse{Valued: true, Value: word(r.values[probe.Word])}
+}
+
+func (r *rig) find(spec *order.Spec, wrongly bool) wire.Sifting {
+	place := 0
+	for c := range spec.Conditions() {
+		if seen := r.glimpse(&c.Probe); !c.Holds(&seen.Value) {
+			return wire.Sifting{Outcome: wire.SiftUntrue, Condition: place, Glimpse: seen, Failure: order.Failure{Reason: order.PreconditionFailed}}
+		}
+		place++
+	}
+	found := wire.Sifting{Outcome: wire.SiftPasses, Glimpse: r.glimpse(&spec.Trigger.Probe)}
+	if price := spec.Call.Value.Uint64(); r.halted || wrongly || price > 0 && r.values[0] < int64(price) {
+		found.Outcome, found.Failure = wire.SiftReverts, order.Failure{Reason: order.SimulationReverted}
+	}
+	return found
+}
+
+func (r *rig) answer(f *Sift) *wire.Sifted {
+	answer := &wire.Sifted{Block: r.pace.Block}
+	for i := range f.Probes {
+		answer.Probes = append(answer.Probes, r.glimpse(&f.Probes[i].Probe))
+	}
+	for _, o := range f.Orders {
+		answer.Orders = append(answer.Orders, r.find(o.Spec, r.misreads))
+	}
+	return answer
+}
+
+func (r *rig) run(span time.Duration) {
+	for end := r.pace.Now + span; r.pace.Now < end; r.pace.Now += step {
+		r.pace.Block = uint64(r.pace.Now / blockTime)
+		for ; len(r.pending) > 0 && r.pace.Now >= r.pending[0].askedAt+siftTime; r.pending = r.pending[1:] {
+			r.Take(r.pending[0], r.answer(r.pending[0]), r.pace.Now, r.wall())
+		}
+		for f := r.Next(r.pace); f != nil; f = r.Next(r.pace) {
+			r.pending, r.sifts, r.calls = append(r.pending, f), r.sifts+1, r.calls+wire.SiftCalls(len(f.Orders))
+		}
+		for _, o := range r.ToCheck(r.pace) {
+			if r.checks++; r.find(o.Spec, r.misleads).Outcome == wire.SiftPasses {
+				r.Passed(o.ID, 0)
+			}
+		}
+		woken, _ := r.Waking(len(r.orders))
+		for _, o := range woken {
+			r.wakeUp(o)
+		}
+	}
+}
+
+// wakeUp queues a stop, and blocks it again if its check fails.
+func (r *rig) wakeUp(o *order.Order) {
+	queued := *o
+	queued.State = order.Queued
+	r.Changed(o, &queued)
+	if r.writes++; r.find(o.Spec, r.misleads).Outcome == wire.SiftPasses {
+		r.wokenAt[o.ID] = r.pace.Now
+	} else {
+		r.Changed(&queued, o)
+	}
+}
+
+// wander moves the price at each block, below every stop's limit.
+func (r *rig) wander(span time.Duration) {
+	for range span / blockTime {
+		r.values[0] = (r.values[0] + 1) % 50
+		r.run(blockTime)
+	}
+}
+
+func TestTheCostOfBlockedStopsDoesNotGrowWithTime(t *testing.T) {
+	for _, size := range []int{100_000, 1_000_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			r := newRig()
+			for i := range size {
+				switch tag := fmt.Sprint(i % 40_000); i % 4 {
+				case 0:
+					r.block(tag, 100)
+				case 1:
+					r.block(tag, 100, condition(0, order.Gte, int64(100+i%500)))
+				default:
+					r.block(tag, 0, condition(uint32(1+i%80_000), order.Ne, 0))
+				}
+			}
+			r.wander(time.Minute)
+			for minute := range 2 {
+				r.sifts, r.checks = 0, 0
+				r.wander(time.Minute)
+				if most := int(idleSifts*time.Minute/siftTime + time.Minute/blockTime); r.sifts > most || r.checks > 60 || r.writes > 0 {
+					t.Errorf("minute %d took %d sifts, %d checks and %d writes", minute, r.sifts, r.checks, r.writes)
+				}
+			}
+			r.values[0] = 99
+			back := r.block("late", 0, condition(0, order.Gte, 99), condition(1, order.Eq, 1))
+			r.run(2 * time.Second)
+			r.values[1] = 1
+			if r.run(2 * longestRound); r.wokenAt[back.ID] == 0 {
+				t.Error("a stop that can run is still blocked")
+			}
+		})
+	}
+}
+
+func TestAReadingOpensExactlyTheGatesThatHold(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		r := newRig()
+		for range 50 {
+			c := condition(1, order.Op(1+random.IntN(6)), random.Int64N(9)-4)
+			if c.Signed = c.Signed && random.IntN(2) == 0; !c.Holds(new(word(0))) {
+				r.block("t", 0, c)
+			}
+		}
+		r.run(time.Second)
+		r.values[1] = random.Int64N(11) - 5
+		r.run(2 * time.Second)
+		for _, o := range r.orders {
+			if c := &o.Spec.Preconditions[0]; c.Holds(new(word(r.values[1]))) != (r.wokenAt[o.ID] != 0) {
+				t.Fatalf("at %d, the gate %+v is wrong", r.values[1], c)
+			}
+		}
+	}
+}
+
+func TestASmallTagDoesNotWaitForAFlood(t *testing.T) {
+	r := newRig()
+	for range 100_000 {
+		r.block("flood", 500)
+	}
+	small := r.block("small", 100)
+	r.wander(time.Minute)
+	r.values[0] = 100
+	if r.run(2 * time.Second); r.wokenAt[small.ID] == 0 {
+		t.Error("it waits")
+	}
+}
+
+func TestALargeMarketIsNotStarvedBySmallOnesThatKeepMoving(t *testing.T) {
+	r := newRig()
+	for i := range 30_000 {
+		o := r.block(fmt.Sprint(i), 100)
+		if i%3 == 0 { // The rig reads the same price for it, under another name.
+			o.Spec.Trigger = new(fired)
+			o.Spec.Trigger.Probe.ViewGas = uint32(1 + i%200)
+		}
+	}
+	r.wander(time.Minute)
+	r.values[0] = 100
+	if r.run(5 * time.Second); r.Len() > 0 {
+		t.Errorf("%d are still blocked", r.Len())
+	}
+}
+
+func TestOnePassMakesAllDueThatFailedAlike(t *testing.T) {
+	r := newRig()
+	r.halted = true
+	for i := range 100_000 {
+		r.block(fmt.Sprint(i), 0)
+	}
+	for r.run(time.Minute); r.roundBegan == 0; {
+		r.run(step)
+	}
+	for r.roundBegan != 0 {
+		r.run(step)
+	}
+	r.halted = false
+	if rest := r.roundAt - r.pace.Now; rest < 10*time.Second {
+		t.Fatalf("the slow round rests for only %s", rest)
+	}
+	if r.run(8 * time.Second); r.Len() > 0 {
+		t.Errorf("%d are still blocked", r.Len())
+	}
+}
+
+func TestStopsThatOnlyTheirChecksFailAreWokenOnce(t *testing.T) {
+	r := newRig()
+	r.misleads = true
+	for range 1000 {
+		r.block("t", 0)
+	}
+	if r.wander(5 * time.Minute); r.writes != 1000 {
+		t.Errorf("they were woken %d times", r.writes)
+	}
+	r.misleads = false
+	if r.run(3 * time.Second); r.Len() > 0 {
+		t.Errorf("%d are still blocked", r.Len())
+	}
+}
+
+func TestSiftsAndChecksTakeAQuarterOfAQuota(t *testing.T) {
+	r := newRig()
+	r.pace.CallTime, r.pace.OrdersWait = 20*time.Millisecond, true
+	for i := range 20_000 {
+		r.block(fmt.Sprint(i), 100)
+	}
+	r.wander(time.Minute)
+	if used := time.Duration(r.calls+checkCalls*r.checks) * r.pace.CallTime; used > time.Minute/4+time.Second || r.sifts == 0 || r.checks == 0 {
+		t.Errorf("%d sifts and %d checks took %s of a minute's quota", r.sifts, r.checks, used)
+	}
+}
+
+func TestOnlyManyRevertsOrARunOfThemRaiseTheAlarm(t *testing.T) {
+	for name, c := range map[string]struct {
+		closed, reverting int
+		othersTrade, want bool
+	}{
+		"a few stale stops":          {reverting: severalReverts},
+		"closed positions":           {closed: 10_000},
+		"stale stops beside trading": {reverting: manyReverts - 1, othersTrade: true},
+		"a halted venue":             {reverting: severalReverts + 1, want: true},
+		"one halted market":          {reverting: manyReverts, othersTrade: true, want: true},
+	} {
+		r := newRig()
+		for range c.closed {
+			r.block("t", 0, condition(1, order.Ne, 0))
+		}
+		for range c.reverting {
+			r.block("t", 100)
+		}
+		if r.run(time.Second); c.othersTrade {
+			spec := r.orders[0].Spec
+			r.Changed(&order.Order{Spec: spec, State: order.Queued}, &order.Order{Spec: spec, State: order.Sent, Attempts: []order.Attempt{{At: r.wall()}}})
+		}
+		early := r.Alarm(0, r.wall())
+		if r.run(alarmPatience); early != "" || (r.Alarm(0, r.wall()) != "") != c.want {
+			t.Errorf("with %s, the alarm is %q at once, and then %q", name, early, r.Alarm(0, r.wall()))
+		}
+	}
+}

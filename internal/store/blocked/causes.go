@@ -1,0 +1,162 @@
+package blocked
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/tidwall/btree"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxCauses bounds the manners of revert that are told apart, since a venue's words may differ for each order.
+	maxCauses = 1024
+	// shownCauses is how many a View lists. The others are summed up by their reason.
+	shownCauses = 8
+	// unfiredFor is how long a stop's trigger is false before it rests as if it had never fired. A price that hovers there then writes little.
+	unfiredFor = 10 * time.Second
+)
+
+// standing is what sifts can tell of a stop.
+type standing uint8
+
+const (
+	// sifted fails in them too, or has yet to have one.
+	sifted standing = iota
+	// opaque is beyond them, so only a check can wake it.
+	opaque
+	// unfired has a false trigger.
+	unfired
+)
+
+// causeKey is equal for stops that fail alike.
+type causeKey struct {
+	function
+	reason   order.Reason
+	manner   string
+	standing standing
+}
+
+type function struct {
+	to       common.Address
+	selector [4]byte
+}
+
+func functionOf(spec *order.Spec) function {
+	f := function{to: spec.Call.To}
+	copy(f.selector[:], spec.Call.Data)
+	return f
+}
+
+func causeOf(spec *order.Spec, failure *order.Failure, standing standing) causeKey {
+	if standing == unfired {
+		return causeKey{standing: unfired}
+	}
+	return causeKey{functionOf(spec), failure.Reason, failure.Manner(), standing}
+}
+
+// cause holds the stops that fail alike, oldest first.
+type cause struct {
+	causeKey
+	stops  *btree.BTreeG[*stop]
+	seat   seat
+	latest order.Failure
+	// signedAt is when an order that calls its function was last signed, or zero.
+	signedAt order.Time
+	// checked is where its round of checks has come to, or nil between two. The next may begin at roundAt.
+	checked *stop
+	roundAt time.Duration
+	// misread counts its stops in a row that have passed a check and failed a sift. All were last made due at stirredAt.
+	misread   int
+	stirredAt time.Duration
+}
+
+func (s *stop) older(u *stop) bool {
+	return cmp.Or(cmp.Compare(s.since, u.since), cmp.Compare(s.order.ID, u.order.ID)) < 0
+}
+
+// blame gives a stop a cause. since counts only if that is a new one.
+func (b *Book) blame(s *stop, key causeKey, failure *order.Failure, since order.Time) {
+	if len(b.causes) >= maxCauses && b.causes[key] == nil {
+		key = causeKey{reason: key.reason, standing: key.standing}
+	}
+	if s.cause == nil || s.cause.causeKey != key {
+		b.acquit(s)
+		if b.causes[key] == nil {
+			c := &cause{causeKey: key, stops: newTree((*stop).older)}
+			b.causes[key], c.seat = c, b.causeRound.add(c, false)
+		}
+		s.cause, s.since = b.causes[key], since
+		s.cause.stops.Set(s)
+	}
+	s.cause.latest = *failure
+}
+
+func (b *Book) acquit(s *stop) {
+	c := s.cause
+	if s.cause = nil; c == nil {
+		return
+	}
+	if c.stops.Delete(s); c.stops.Len() == 0 {
+		b.causeRound.remove(c.seat)
+		delete(b.causes, c.causeKey)
+	}
+}
+
+func (b *Book) signed(o *order.Order) {
+	called := functionOf(o.Spec)
+	for c := range b.causeRound.all {
+		if c.function == called {
+			c.signedAt = o.Newest().At
+		}
+	}
+}
+
+// Unfired returns up to so many stops that are to rest as if they had never fired.
+func (b *Book) Unfired(now order.Time, most int) (orders []*order.Order) {
+	if c := b.causes[causeKey{standing: unfired}]; c != nil {
+		c.stops.Scan(func(s *stop) bool {
+			if s.since.Add(unfiredFor) > now {
+				return false
+			}
+			if s.pile == nil {
+				orders = append(orders, s.order)
+			}
+			return len(orders) < most
+		})
+	}
+	return orders
+}
+
+// View counts the stops by cause, the commonest first. It leaves out those whose triggers are false.
+func (b *Book) View(now order.Time) (views []wire.BlockedView) {
+	places := map[causeKey]int{}
+	for c := range b.causeRound.all {
+		if c.standing == unfired {
+			continue
+		}
+		key := c.causeKey
+		key.standing = sifted
+		if _, listed := places[key]; !listed {
+			places[key], views = len(views), append(views, wire.BlockedView{Contract: c.to, Selector: c.selector[:], Failure: c.latest})
+		}
+		first, _ := c.stops.Min()
+		views[places[key]].Add(c.stops.Len(), now.Sub(first.since))
+	}
+	slices.SortStableFunc(views, func(a, b wire.BlockedView) int { return b.Stops - a.Stops })
+	if len(views) <= shownCauses {
+		return views
+	}
+	rest := slices.Clone(views[shownCauses:])
+	views = views[:shownCauses]
+	for _, reason := range []order.Reason{order.PreconditionFailed, order.SimulationReverted} {
+		if others := wire.SumBlocked(rest, reason); others.Stops > 0 {
+			views = append(views, others)
+		}
+	}
+	return views
+}

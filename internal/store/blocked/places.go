@@ -1,0 +1,284 @@
+package blocked
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A stop with a false condition stands at a gate, which a reading of that condition's call opens. One whose call reverts lies in
+// a pile, which is sifted when its trigger's value changes. Either way a reading costs only as much as it moves.
+
+// probe is a call on which stops wait.
+type probe struct {
+	wire.SiftProbe
+	name   common.Hash
+	number uint64
+	seat   seat
+	users  int
+	piles  []*pile
+	// last is its newest value, as of block. moves means that it has had another.
+	last  wire.Glimpse
+	block uint64
+	moves bool
+}
+
+// outranks puts first the calls that are known to move, and then those with the most stops.
+func (p *probe) outranks(q *probe) bool {
+	if p.moves != q.moves {
+		return p.moves
+	}
+	return cmp.Or(q.users-p.users, cmp.Compare(p.number, q.number)) < 0
+}
+
+// use returns a call's probe, with one more user.
+func (b *Book) use(call wire.SiftProbe) *probe {
+	name := wire.WatchName(call.Probe.Digest(), call.Updated)
+	p := b.probes[name]
+	if p == nil {
+		b.numbered++
+		p = &probe{SiftProbe: call, name: name, number: b.numbered}
+		b.probes[name], p.seat = p, b.probeRound.add(p, false)
+	}
+	b.ranked.Delete(p)
+	p.users++
+	b.ranked.Set(p)
+	return p
+}
+
+func (b *Book) release(p *probe) {
+	b.ranked.Delete(p)
+	if p.users--; p.users > 0 {
+		b.ranked.Set(p)
+		return
+	}
+	b.probeRound.remove(p.seat)
+	delete(b.probes, p.name)
+}
+
+// saw takes a probe's value, and reports whether that is news.
+func (b *Book) saw(p *probe, seen wire.Glimpse, block uint64) (news bool) {
+	if seen.Behind {
+		block--
+	}
+	if !seen.Valued || p.users == 0 || block < p.block {
+		return false
+	}
+	news = !p.last.Valued || p.last.Value != seen.Value
+	if news && p.last.Valued && !p.moves {
+		b.ranked.Delete(p)
+		p.moves = true
+		b.ranked.Set(p)
+	}
+	p.last, p.block = seen, block
+	if news {
+		for _, each := range p.piles {
+			b.oweAll(each)
+		}
+	}
+	return news
+}
+
+// gate is a stop's false condition.
+type gate struct {
+	probe *probe
+	*order.Condition
+	id   order.ID
+	stop *stop
+}
+
+// before keeps together the gates of one comparison, with those first that open first.
+func (g gate) before(h gate) bool {
+	if g.probe != h.probe {
+		return g.probe.number < h.probe.number
+	}
+	if g.Condition == nil || h.Condition == nil {
+		return g.Condition == nil && h.Condition != nil
+	}
+	if g.comparison() != h.comparison() {
+		return g.comparison() < h.comparison()
+	}
+	byBound := order.Compare(&g.Value, &h.Value, g.Signed)
+	if g.Op == order.Lt || g.Op == order.Lte {
+		byBound = -byBound
+	}
+	return cmp.Or(byBound, cmp.Compare(g.id, h.id)) < 0
+}
+
+func (g gate) comparison() int {
+	if g.Signed {
+		return 2*int(g.Op) + 1
+	}
+	return 2 * int(g.Op)
+}
+
+// open makes hopeful the stops whose gates a probe's newest value opens.
+func (b *Book) open(p *probe) {
+	var opened []*stop
+	for from, more := (gate{probe: p}), p.last.Valued; more; {
+		more = false
+		b.gates.Ascend(from, func(g gate) bool {
+			if g.probe != p {
+				return false
+			}
+			if g.Holds(&p.last.Value) {
+				opened = append(opened, g.stop)
+				return true
+			}
+			from, more = g.pastItsLike(), true
+			return false
+		})
+	}
+	for _, s := range opened {
+		b.put(s, b.hopeful, true)
+	}
+}
+
+// pastItsLike returns a place past all the gates that are shut if this one is.
+func (g gate) pastItsLike() gate {
+	last := order.Condition{Op: g.Op, Signed: g.Signed, Value: g.Value}
+	if g.Op != order.Eq && g.Op != order.Ne {
+		last.Value.SetAllOne()
+		if g.Signed {
+			last.Value.Rsh(&last.Value, 1)
+		}
+		if g.Op == order.Lt || g.Op == order.Lte {
+			last.Value.Not(&last.Value)
+		}
+	}
+	return gate{probe: g.probe, Condition: &last, id: ^order.ID(0)}
+}
+
+// pile holds stops of one class. If it has a probe, that is their trigger's, and they revert for its cause.
+type pile struct {
+	ring[*stop]
+	probe *probe
+	cause *cause
+	class int
+	// listed is its seat among all piles, and turn that among those which owe a sift, or nil.
+	listed, turn seat
+	// left is how many more it gives before the next pile of its class has the turn.
+	left int
+}
+
+func (b *Book) newPile(p *probe, c *cause, class int) *pile {
+	fresh := &pile{probe: p, cause: c, class: class}
+	fresh.listed = b.piles.add(fresh, false)
+	return fresh
+}
+
+func (b *Book) oweAll(p *pile) {
+	p.oweAll()
+	b.noteOwed(p)
+}
+
+func (b *Book) noteOwed(p *pile) {
+	switch {
+	case p == b.hopeful:
+	case p.owed > 0 && p.turn == nil:
+		p.turn = b.owing[p.class].add(p, false)
+	case p.owed == 0 && p.turn != nil:
+		b.owing[p.class].remove(p.turn)
+		p.turn, p.left = nil, 0
+	}
+}
+
+// nextOwed returns the stop whose sift is next, or nil. Classes take turns, and a pile gives all that it owed when its own turn came.
+// If it gave only a few, small piles would be due again and again before a large one was through.
+func (b *Book) nextOwed() *stop {
+	for range classes {
+		b.class = (b.class + 1) % classes
+		if owing := &b.owing[b.class]; owing.len() > 0 {
+			p := owing.first()
+			if p.left = cmp.Or(p.left, p.owed) - 1; p.left == 0 {
+				owing.next()
+			}
+			s := p.next()
+			b.noteOwed(p)
+			return s
+		}
+	}
+	return nil
+}
+
+func (b *Book) owesStops() bool {
+	for class := range b.owing {
+		if b.owing[class].len() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// put moves a stop to a pile. If that has a probe, the stop must be in it already, or be among that probe's users.
+func (b *Book) put(s *stop, to *pile, due bool) {
+	switch {
+	case s.pile != to:
+		b.lift(s)
+	case due:
+		to.remove(s.seat)
+	default:
+		return
+	}
+	s.pile, s.seat = to, to.add(s, due)
+	b.noteOwed(to)
+}
+
+// lift takes a stop from its place.
+func (b *Book) lift(s *stop) {
+	if p := s.gate.probe; p != nil {
+		b.gates.Delete(s.gate)
+		b.release(p)
+	}
+	if from := s.pile; from != nil {
+		from.remove(s.seat)
+		b.noteOwed(from)
+		if p := from.probe; p != nil {
+			if from.len() == 0 {
+				b.piles.remove(from.listed)
+				p.piles = slices.DeleteFunc(p.piles, func(other *pile) bool { return other == from })
+			}
+			b.release(p)
+		}
+	}
+	s.gate, s.pile, s.seat = gate{}, nil, nil
+}
+
+// callOf returns how a stop's condition is read.
+func callOf(s *stop, c *order.Condition) wire.SiftProbe {
+	return wire.SiftProbe{Probe: c.Probe, Updated: s.order.Spec.Guarded && c.Probe.Append != nil}
+}
+
+// putAtGate moves a stop to the gate of a condition that was false at a block. A newer value may open that at once.
+func (b *Book) putAtGate(s *stop, c *order.Condition, seen wire.Glimpse, block uint64) {
+	p := b.use(callOf(s, c))
+	b.lift(s)
+	s.gate = gate{p, c, s.order.ID, s}
+	b.gates.Set(s.gate)
+	if b.saw(p, seen, block) || c.Holds(&p.last.Value) {
+		b.open(p)
+	}
+}
+
+// putInPile moves a stop whose call has reverted, while its trigger had a value. It is due again if there is a newer.
+func (b *Book) putInPile(s *stop, seen wire.Glimpse, block uint64) {
+	to := s.pile
+	if to == nil || to.cause != s.cause {
+		p := b.use(callOf(s, s.order.Spec.Trigger))
+		b.lift(s)
+		at := slices.IndexFunc(p.piles, func(other *pile) bool { return other.cause == s.cause && other.class == int(s.class) })
+		if at < 0 {
+			at, p.piles = len(p.piles), append(p.piles, b.newPile(p, s.cause, int(s.class)))
+		}
+		to = p.piles[at]
+	}
+	p := to.probe
+	if b.saw(p, seen, block) {
+		b.open(p)
+	}
+	b.put(s, to, p.last.Value != seen.Value)
+}

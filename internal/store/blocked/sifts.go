@@ -1,0 +1,270 @@
+package blocked
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// A sift holds at most so many probes, stops and bytes.
+	siftProbes, siftStops, siftBytes = 1000, 1000, 1 << 20
+	// hotProbes is how many calls are read at each block.
+	hotProbes = 256
+	// Those that append a source's bytes are also read in each feedPeriod.
+	feedPeriod = time.Second
+	// longestRound bounds the time for which the slow round is waited for, and its rest. In a moving market some pile is always due.
+	longestRound = 30 * time.Second
+	// The slow round rests for at least roundRest.
+	roundRest = 5 * time.Second
+	// While other orders wait, sifts take one part in siftsPart of the endpoints' quotas, and otherwise one in idlePart. Up to idleSifts of those that are owed are then out at once.
+	siftsPart, idlePart, idleSifts = 5, 2, 4
+	// While other orders wait, a sift that wakes no stop is followed by a rest of restFactor times its time. So is the slow round, always.
+	restFactor = 3
+	// siftLost is when an answer is given up, and missRest the rest after one that told nothing.
+	siftLost, missRest = 5 * time.Second, 250 * time.Millisecond
+	// A stop is opaque once mostMisses of its sifts in a row have found nothing.
+	mostMisses = 3
+	// stirPeriod is how often a pass may make all the stops due that failed alike.
+	stirPeriod = time.Second
+)
+
+// Pace is what bears on when a Book may read.
+type Pace struct {
+	Now time.Duration
+	// Block is the chain's newest.
+	Block uint64
+	// OrdersWait means that some are queued, and have yet to be handed out.
+	OrdersWait bool
+	// CallTime is how long the endpoints' quotas take to pay for one call, or zero.
+	CallTime time.Duration
+}
+
+// job is what a sift is for. No job waits for another's answers.
+type job uint8
+
+const (
+	// readHot reads the calls that rank highest, once for each block.
+	readHot job = iota
+	// siftHopeful sifts the hopeful stops.
+	siftHopeful
+	// siftOwed takes what is owed of the piles and of the slow round.
+	siftOwed
+	jobs
+)
+
+// Sift is one that is out.
+type Sift struct {
+	// Turn, Probes and Orders are for a wire.Sift.
+	Turn   int
+	Probes []wire.SiftProbe
+	Orders []*order.Order
+
+	job     job
+	probes  []*probe
+	stops   []*stop
+	bytes   int
+	askedAt time.Duration
+}
+
+// sifts paces them.
+type sifts struct {
+	out []*Sift
+	// paidAt is when the quotas will have paid for all so far. lastJob had the last.
+	paidAt  time.Duration
+	lastJob job
+	// Each job rests until its restUntil while other orders wait, and until its missedUntil in any case. turn counts its sifts.
+	restUntil, missedUntil [jobs]time.Duration
+	turn                   [jobs]int
+	// The hot calls were last read for hotBlock, at hotAt.
+	hotBlock uint64
+	hotAt    time.Duration
+	// The slow round, of which there have been so many, began at roundBegan, or is over if that is zero. The next is due at roundAt.
+	rounds              int
+	roundBegan, roundAt time.Duration
+}
+
+// Next returns a sift to ask for now, or nil. Its answer goes to Take.
+func (b *Book) Next(pace Pace) *Sift {
+	if len(b.stops) == 0 {
+		b.out, b.roundBegan, b.roundAt = nil, 0, 0
+		return nil
+	}
+	if len(b.out) > 0 && pace.Now-b.out[0].askedAt > siftLost {
+		b.Take(b.out[0], &wire.Sifted{}, pace.Now, 0)
+	}
+	b.stepRound(pace.Now)
+	for i := range jobs {
+		f := Sift{job: (b.lastJob + 1 + i) % jobs, askedAt: pace.Now}
+		if !b.mayAsk(f.job, pace) {
+			continue
+		}
+		if b.fill(&f, pace); len(f.probes)+len(f.stops) > 0 {
+			part := idlePart
+			if b.turn[f.job]++; pace.OrdersWait {
+				part = siftsPart
+			}
+			f.Turn, b.lastJob, b.paidAt = b.turn[f.job], f.job, pace.Now+time.Duration(part*wire.SiftCalls(len(f.stops)))*pace.CallTime
+			b.out = append(b.out, new(f))
+			return b.out[len(b.out)-1]
+		}
+	}
+	return nil
+}
+
+// stepRound begins each round on another endpoint, so that none has the last word on any stop.
+func (b *Book) stepRound(now time.Duration) {
+	switch {
+	case b.roundAt == 0:
+		b.roundAt = now + roundRest
+	case b.roundBegan != 0 && (b.probeRound.owed == 0 && !b.owesStops() || now >= b.roundAt):
+		b.roundBegan, b.roundAt = 0, now+min(max(roundRest, restFactor*(now-b.roundBegan)), longestRound)
+	case b.roundBegan == 0 && now >= b.roundAt:
+		b.rounds++
+		b.roundBegan, b.roundAt, b.turn[siftOwed] = now, now+longestRound, b.rounds
+		b.probeRound.oweAll()
+		for p := range b.piles.all {
+			b.oweAll(p)
+		}
+	}
+}
+
+func (b *Book) mayAsk(j job, pace Pace) bool {
+	most := 1
+	if j == siftOwed && !pace.OrdersWait {
+		most = idleSifts
+	}
+	for _, f := range b.out {
+		if f.job == j {
+			most--
+		}
+	}
+	rests := pace.Now < b.missedUntil[j] || pace.OrdersWait && j != readHot && pace.Now < b.restUntil[j]
+	return most > 0 && pace.Now >= b.paidAt && !rests
+}
+
+func (b *Book) fill(f *Sift, pace Pace) {
+	switch f.job {
+	case readHot:
+		if isNew, looked := pace.Block != b.hotBlock, 0; isNew || pace.Now-b.hotAt >= feedPeriod {
+			b.hotBlock, b.hotAt = pace.Block, pace.Now
+			b.ranked.Scan(func(p *probe) bool {
+				looked++
+				return (!isNew && p.Probe.Append == nil || f.addProbe(p)) && looked < hotProbes
+			})
+		}
+	case siftHopeful:
+		for room := true; room && b.hopeful.owed > 0; {
+			room = f.addStop(b.hopeful.next())
+		}
+	default:
+		for room := true; room && b.probeRound.owed > 0; {
+			room = f.addProbe(b.probeRound.next())
+		}
+		for s := b.nextOwed(); s != nil && f.addStop(s); {
+			s = b.nextOwed()
+		}
+	}
+}
+
+// addProbe and addStop report whether there is room for another.
+func (f *Sift) addProbe(p *probe) bool {
+	f.probes, f.Probes, f.bytes = append(f.probes, p), append(f.Probes, p.SiftProbe), f.bytes+p.Probe.Msgsize()
+	return len(f.probes) < siftProbes && f.bytes < siftBytes/2
+}
+
+func (f *Sift) addStop(s *stop) bool {
+	f.stops, f.Orders, f.bytes = append(f.stops, s), append(f.Orders, s.order), f.bytes+s.order.Spec.Msgsize()
+	return len(f.stops) < siftStops && f.bytes < siftBytes
+}
+
+// Take takes a sift's answer. One whose lists do not fit it has found nothing.
+func (b *Book) Take(f *Sift, answer *wire.Sifted, now time.Duration, wall order.Time) {
+	at := slices.Index(b.out, f)
+	if at < 0 {
+		return
+	}
+	b.out = slices.Delete(b.out, at, at+1)
+	if len(answer.Probes) != len(f.probes) || len(answer.Orders) != len(f.stops) {
+		answer = &wire.Sifted{Probes: make([]wire.Glimpse, len(f.probes)), Orders: make([]wire.Sifting, len(f.stops))}
+	}
+	told, waking := false, len(b.waking)
+	for i, p := range f.probes {
+		told = told || answer.Probes[i].Valued
+		if b.saw(p, answer.Probes[i], answer.Block) {
+			b.open(p)
+		}
+	}
+	for i, s := range f.stops {
+		if told = told || answer.Orders[i].Outcome != wire.SiftUnknown; b.has(s) {
+			b.judge(s, &answer.Orders[i], answer.Block, now, wall)
+		}
+	}
+	if !told {
+		b.missedUntil[f.job] = now + missRest
+	}
+	if len(b.waking) == waking || f.job == siftOwed {
+		b.restUntil[f.job] = now + restFactor*(now-f.askedAt)
+	}
+}
+
+// Found takes what the sift of a queued stop has found, once that has blocked it.
+func (b *Book) Found(o *order.Order, found *wire.Sifting, block uint64, now time.Duration, wall order.Time) {
+	if s := b.stops[o.ID]; s != nil && b.has(s) && s.order.Spec == o.Spec {
+		b.judge(s, found, block, now, wall)
+	}
+}
+
+// judge gives a stop the place that a sift has found for it.
+func (b *Book) judge(s *stop, found *wire.Sifting, block uint64, now time.Duration, wall order.Time) {
+	spec, since, passes := s.order.Spec, s.order.BlockedSince(), found.Outcome == wire.SiftPasses
+	if s.misses++; found.Outcome != wire.SiftUnknown {
+		s.misses = 0
+	}
+	switch {
+	case s.doubt == proven, passes && s.doubt != misled:
+		if s.doubt == proven && found.Outcome != wire.SiftUnknown {
+			b.learn(s.cause, passes)
+		}
+		b.stir(s.cause, now)
+		b.wake(s)
+	case found.Outcome == wire.SiftUntrue && found.Condition >= 0 && found.Condition <= len(spec.Preconditions):
+		condition, key := spec.Trigger, causeOf(spec, &found.Failure, unfired)
+		if found.Condition == 0 {
+			since = wall
+		} else {
+			condition, key = &spec.Preconditions[found.Condition-1], causeOf(spec, &found.Failure, sifted)
+		}
+		s.doubt = noDoubt
+		b.blame(s, key, &found.Failure, since)
+		b.putAtGate(s, condition, found.Glimpse, block)
+	case found.Outcome == wire.SiftReverts:
+		s.doubt = noDoubt
+		b.blame(s, causeOf(spec, &found.Failure, sifted), &found.Failure, since)
+		b.putInPile(s, found.Glimpse, block)
+	case found.Outcome == wire.SiftUnknown && s.misses < mostMisses:
+		if s.pile != nil {
+			b.put(s, s.pile, true)
+		}
+	default:
+		failure := &s.order.LastCheck.Failure
+		s.misses = min(s.misses, mostMisses)
+		b.blame(s, causeOf(spec, failure, opaque), failure, since)
+		b.put(s, b.loose[s.class], false)
+	}
+}
+
+// stir makes all the stops due that revert as one did which can now run, as when a venue resumes.
+func (b *Book) stir(c *cause, now time.Duration) {
+	if c.reason != order.SimulationReverted || c.stirredAt != 0 && now-c.stirredAt < stirPeriod {
+		return
+	}
+	c.stirredAt = now
+	for p := range b.piles.all {
+		if p.cause == c {
+			b.oweAll(p)
+		}
+	}
+}

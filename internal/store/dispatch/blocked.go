@@ -1,0 +1,139 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/blocked"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+const (
+	// maxWoken is how many stops one operation wakes.
+	maxWoken = 2048
+	// siftKept is for how long an answer is taken. Whoever asked has given up by then.
+	siftKept = 10 * time.Second
+)
+
+// sifting carries a chain's sifts to its follower and back, for its blocked stops and for its queue.
+type sifting struct {
+	stops *blocked.Book
+	out   []askedSift
+	asked uint64
+	// block is the newest that a sift has read.
+	block uint64
+	// callTime is how long the endpoints' quotas take to pay for a call, or zero.
+	callTime time.Duration
+	// waking means that a Wake is on its way to the log.
+	waking bool
+}
+
+type askedSift struct {
+	number uint64
+	at     time.Duration
+	take   func(*wire.Sifted)
+}
+
+func (l *Leader) inheritBlocked() {
+	for _, o := range l.ledger.Blocked() {
+		if c := l.chain(o.Spec.ChainID); c != nil {
+			c.blocked().Changed(nil, o)
+		}
+	}
+}
+
+func (c *chainState) blocked() *blocked.Book {
+	if c.sifting.stops == nil {
+		c.sifting.stops = blocked.New()
+	}
+	return c.sifting.stops
+}
+
+// stepSifts does whatever a chain's blocked stops and failing crowds need now.
+func (l *Leader) stepSifts(c *chainState) {
+	l.proposeWake(c)
+	l.schedule.ReviewCrowds(c.queue, l.now)
+	if c.holder == nil || c.deferred {
+		return
+	}
+	callTime := c.sifting.callTime
+	for f := l.schedule.NextSift(c.queue, callTime, l.now); f != nil; f = l.schedule.NextSift(c.queue, callTime, l.now) {
+		l.askSift(c, &wire.Sift{Turn: f.Turn, OfQueue: true}, f.Orders, func(answer *wire.Sifted) {
+			l.schedule.Sifted(c.queue, f, answer, l.now, func(place int) {
+				c.blocked().Found(f.Orders[place], &answer.Orders[place], answer.Block, l.now.Monotonic, l.now.Wall)
+			})
+		})
+	}
+	pace := blocked.Pace{Now: l.now.Monotonic, Block: c.state.Cursor.Number, OrdersWait: c.queue.OrdersWait(), CallTime: callTime}
+	for f := c.blocked().Next(pace); f != nil; f = c.blocked().Next(pace) {
+		l.askSift(c, &wire.Sift{Turn: f.Turn, Probes: f.Probes}, f.Orders, func(answer *wire.Sifted) {
+			c.blocked().Take(f, answer, l.now.Monotonic, l.now.Wall)
+		})
+	}
+	for _, o := range c.blocked().ToCheck(pace) {
+		l.schedule.CheckAside(c.queue, o)
+	}
+}
+
+func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Order, take func(*wire.Sifted)) {
+	s := &c.sifting
+	s.asked++
+	ask.ChainID, ask.Term, ask.Number, ask.Orders = c.state.ID, l.term, s.asked, make([]wire.SiftOrder, len(orders))
+	for i, o := range orders {
+		from, guard := c.queue.Sender(o.Spec, ask.Turn)
+		ask.Orders[i] = wire.SiftOrder{Spec: o.Spec, From: from, Guard: guard}
+	}
+	s.out = slices.DeleteFunc(s.out, func(old askedSift) bool { return l.now.Monotonic-old.at > siftKept })
+	s.out = append(s.out, askedSift{s.asked, l.now.Monotonic, take})
+	c.holder.Send(&wire.Message{Sift: ask})
+}
+
+func (l *Leader) hearSifted(answer *wire.Sifted) {
+	c := l.chain(answer.ChainID)
+	if c == nil || answer.Term != l.term {
+		return
+	}
+	s := &c.sifting
+	if at := slices.IndexFunc(s.out, func(asked askedSift) bool { return asked.number == answer.Number }); at >= 0 {
+		take := s.out[at].take
+		s.out, s.block = slices.Delete(s.out, at, at+1), answer.Block
+		take(answer)
+	}
+}
+
+// hearChecksAside takes a lane's findings, of which some may be on blocked stops.
+func (c *chainState) hearChecksAside(findings []wire.Verdict) {
+	for i := range findings {
+		if v := &findings[i]; v.Failure == (order.Failure{}) {
+			c.blocked().Passed(v.Order, v.Revision)
+		}
+	}
+}
+
+func (l *Leader) proposeWake(c *chainState) {
+	s := &c.sifting
+	if s.waking {
+		return
+	}
+	orders, unsiftable := c.blocked().Waking(maxWoken)
+	unfired := len(orders) == 0
+	if unfired {
+		orders = c.blocked().Unfired(l.now.Wall, maxWoken)
+	}
+	if len(orders) == 0 {
+		return
+	}
+	wake := &ledger.Wake{Block: s.block, Unfired: unfired, Orders: make([]ledger.Woken, len(orders))}
+	for i, o := range orders {
+		wake.Orders[i] = ledger.Woken{Order: o.ID, Revision: o.Spec.Revision}
+	}
+	s.waking = true
+	l.propose(ledger.Op{Wake: wake}, func(ledger.Outcome) {
+		s.waking = false
+		for _, id := range unsiftable {
+			l.schedule.SpareSift(id)
+		}
+	})
+}

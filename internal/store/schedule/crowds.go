@@ -1,0 +1,249 @@
+package schedule
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A price move may fire far more stale stops than sound ones, and a check of each would stand before the rest. So while most checks
+// of a kind of stop fail, the others of that kind are sifted first. Those that fail there as checks have are blocked at once,
+// and all the rest get their checks. See journal/blocked-stops.md.
+
+const (
+	// A kind's stops are sifted while its failures lead its passes by crowdLead, and crowdSize or more orders wait.
+	// The lead counts up to mostLead, and is forgotten after crowdLasts without a failure.
+	crowdLead, mostLead, crowdSize = 16, 1024, fullBatch
+	crowdLasts                     = 10 * time.Second
+	// maxManners bounds the reverts that are remembered of a kind.
+	maxManners = 16
+	// Up to crowdSifts are out at once, each of at most so many stops and bytes.
+	crowdSifts, crowdStops, crowdBytes = 6, 1000, 1 << 20
+	// They take one part in crowdPart of the quotas.
+	crowdPart = 4
+	// siftPatience is how long the stops wait if no sift is answered. They then get checks, and none is sifted for as long.
+	siftPatience = 5 * time.Second
+	// mostSifts is how many sifts a stop gets, if they tell nothing.
+	mostSifts = 3
+)
+
+// crowd is what has lately been found of a kind of stop.
+type crowd struct {
+	lead     int
+	failedAt time.Duration
+	// manners are those in which checks have seen their calls revert.
+	manners []string
+}
+
+// crowds holds a chain's stops that wait for a sift.
+type crowds struct {
+	kinds map[orderKind]*crowd
+	// held has, by priority, the tickets that are in no sift yet, and some that have moved on.
+	held [order.Priorities][]*Ticket
+	out  []*Sift
+	// answeredAt is when a sift was last answered, or the wait for one began. None is asked for before nextAt, and no stop held before holdAt.
+	answeredAt, nextAt, holdAt time.Duration
+	turn                       int
+}
+
+// Sift is one of queued stops that is out.
+type Sift struct {
+	// Turn and Orders are for a wire.Sift.
+	Turn    int
+	Orders  []*order.Order
+	tickets []*Ticket
+	askedAt time.Duration
+}
+
+func (k *crowds) waiting() (count int) {
+	for _, held := range k.held {
+		count += len(held)
+	}
+	return count
+}
+
+// failed takes a check that blocks a stop.
+func (k *crowds) failed(spec *order.Spec, failure *order.Failure, now time.Duration) {
+	kind := kindOf(spec)
+	if k.kinds[kind] == nil {
+		if k.kinds == nil || len(k.kinds) == maxFunctions {
+			k.kinds = map[orderKind]*crowd{}
+		}
+		k.kinds[kind] = &crowd{}
+	}
+	c := k.kinds[kind]
+	c.lead, c.failedAt = min(c.lead+1, mostLead), now
+	if manner := failure.Manner(); failure.Reason == order.SimulationReverted && len(c.manners) < maxManners && !slices.Contains(c.manners, manner) {
+		c.manners = append(c.manners, manner)
+	}
+}
+
+func (k *crowds) of(t *Ticket) *crowd {
+	if len(k.kinds) == 0 || t.order.Spec.Trigger == nil {
+		return nil
+	}
+	return k.kinds[kindOf(t.order.Spec)]
+}
+
+// passed takes a stop that has passed a sift, or a check without one.
+func (k *crowds) passed(t *Ticket) {
+	if c := k.of(t); c != nil {
+		c.lead = max(c.lead-1, 0)
+	}
+}
+
+// awaitsSift reports whether a ticket is to be sifted before its check.
+func (s *Scheduler) awaitsSift(t *Ticket, item *wire.Item) bool {
+	k := &t.chain.crowds
+	if c := k.of(t); c == nil || c.lead < crowdLead || t.wasSifted() || len(item.After) > 0 {
+		return false
+	}
+	return s.now.Monotonic >= k.holdAt && t.chain.ready()+k.waiting() >= crowdSize && s.ledger.Version() >= ledger.BlocksFrom
+}
+
+func (t *Ticket) wasSifted() bool { return t.sifts >= mostSifts }
+
+// SpareSift gives a queued order its check without a sift.
+func (s *Scheduler) SpareSift(id order.ID) {
+	if t := s.tickets[id]; t != nil {
+		t.sifts = mostSifts
+	}
+}
+
+func (s *Scheduler) holdForSift(t *Ticket) {
+	k := &t.chain.crowds
+	if k.waiting()+len(k.out) == 0 {
+		k.answeredAt = s.now.Monotonic
+	}
+	s.sleep(t, nap{reason: wire.ForCheck, until: never, keepsTurn: true, forSift: true})
+	k.held[t.priority()] = append(k.held[t.priority()], t)
+}
+
+// NextSift returns a sift to ask for now, or nil. Its answer goes to Sifted. callTime is how long the quotas take to pay for a call, or zero.
+func (s *Scheduler) NextSift(c *Chain, callTime time.Duration, now Clock) *Sift {
+	k := &c.crowds
+	if k.waiting() == 0 || len(k.out) >= crowdSifts || now.Monotonic < k.nextAt {
+		return nil
+	}
+	f, size := &Sift{askedAt: now.Monotonic}, 0
+	for _, p := range serviceOrder {
+		for held := &k.held[p]; len(*held) > 0 && len(f.tickets) < crowdStops && size < crowdBytes; *held = (*held)[1:] {
+			if t := (*held)[0]; t.nap.forSift {
+				f.tickets, f.Orders, size = append(f.tickets, t), append(f.Orders, t.order), size+t.size
+			}
+			(*held)[0] = nil
+		}
+	}
+	if len(f.tickets) == 0 {
+		return nil
+	}
+	k.turn++
+	f.Turn, k.out, k.nextAt = k.turn, append(k.out, f), now.Monotonic+crowdPart*time.Duration(wire.SiftCalls(len(f.tickets)))*callTime
+	return f
+}
+
+// Sifted takes a sift's answer. blocked is called with the place of each order that it has ruled on, once that is applied.
+func (s *Scheduler) Sifted(c *Chain, f *Sift, answer *wire.Sifted, now Clock, blocked func(place int)) {
+	k := &c.crowds
+	at := slices.Index(k.out, f)
+	if s.now = now; at < 0 || len(answer.Orders) != len(f.tickets) {
+		return
+	}
+	k.out, k.answeredAt = slices.Delete(k.out, at, at+1), now.Monotonic
+	var r rulings
+	var places []int
+	for i, t := range f.tickets {
+		if t.nap.forSift && s.takeSifting(t, &answer.Orders[i], answer.Block, &r) {
+			places = append(places, i)
+		}
+	}
+	if len(places) == 0 {
+		return
+	}
+	s.host.Rule(r.list, func() {
+		for _, place := range places {
+			s.enter(f.tickets[place], ready) // It is gone unless the order is still queued.
+			blocked(place)
+		}
+	})
+}
+
+// takeSifting reports whether it has ruled on the ticket.
+func (s *Scheduler) takeSifting(t *Ticket, found *wire.Sifting, block uint64, r *rulings) bool {
+	k := &t.chain.crowds
+	c, isCurrent := k.of(t), !found.Glimpse.Behind && block >= t.order.MinBlock
+	fails := found.Outcome == wire.SiftUntrue || found.Outcome == wire.SiftReverts && c != nil && slices.Contains(c.manners, found.Failure.Manner())
+	switch t.sifts++; {
+	case fails && isCurrent:
+		t.sifts = mostSifts
+		s.rule(t, &wire.Verdict{Block: block, Failure: found.Failure, TriggerFalse: found.Outcome == wire.SiftUntrue && found.Condition == 0}, r)
+		return true
+	case fails || found.Outcome == wire.SiftUnknown:
+	case found.Outcome == wire.SiftReverts && t.sifts == 1: // A check may soon show its manner.
+	default:
+		t.sifts = mostSifts
+		k.passed(t)
+	}
+	s.enter(t, ready)
+	return false
+}
+
+// ReviewCrowds gives up on sifts that are not answered.
+func (s *Scheduler) ReviewCrowds(c *Chain, clock Clock) {
+	s.now = clock
+	k, now := &c.crowds, s.now.Monotonic
+	if k.waiting()+len(k.out) == 0 {
+		maps.DeleteFunc(k.kinds, func(_ orderKind, c *crowd) bool { return now-c.failedAt > crowdLasts })
+		return
+	}
+	givesUp := now-k.answeredAt > siftPatience
+	var freed []*Ticket
+	k.out = slices.DeleteFunc(k.out, func(f *Sift) bool {
+		lost := givesUp || now-f.askedAt > siftPatience
+		if lost {
+			freed = append(freed, f.tickets...)
+		}
+		return lost
+	})
+	if givesUp {
+		freed = append(freed, slices.Concat(k.held[:]...)...)
+		k.held, k.holdAt = [order.Priorities][]*Ticket{}, now+siftPatience
+	}
+	for _, t := range freed {
+		if t.nap.forSift {
+			t.sifts++
+			s.enter(t, ready)
+		}
+	}
+}
+
+// OrdersWait reports whether any order waits to be handed out.
+func (c *Chain) OrdersWait() bool { return c.ready()+c.crowds.waiting() > 0 }
+
+// Sender returns a working address that may send an order, and the guard through which it would, if any. Each turn has another.
+// If no lane would take it, the address is zero.
+func (c *Chain) Sender(spec *order.Spec, turn int) (from, guard common.Address) {
+	t := Ticket{order: &order.Order{Spec: spec}, guard: c.guardFor(spec)}
+	for i := range c.lanes {
+		if ln := c.lanes[(turn+i)%len(c.lanes)]; ln.working() && !ln.bars(&t) && spec.Allows(ln.state.ID.Signer) {
+			return ln.state.ID.Signer, t.guard
+		}
+	}
+	return common.Address{}, t.guard
+}
+
+// CheckAside has a lane check an order that is not queued. It gives a finding only if that passes, or its trigger is false.
+func (s *Scheduler) CheckAside(c *Chain, o *order.Order) {
+	c.crowds.turn++
+	if from, guard := c.Sender(o.Spec, c.crowds.turn); from != (common.Address{}) {
+		items := []wire.Item{{Order: o.ID, Spec: o.Spec, Measures: true, OtherSender: from, LeftGuard: o.LeftGuard}}
+		ln := c.lane(from).state
+		s.host.Hand(&wire.Work{Lane: ln.ID, Epoch: ln.Epoch, CrossCheck: true, Guard: guard, MinBlock: o.MinBlock, Items: items})
+	}
+}

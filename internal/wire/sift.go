@@ -1,0 +1,111 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+//msgp:vartuple Sift SiftProbe SiftOrder Sifted Glimpse Sifting BlockedView
+
+// Sift asks a chain's follower to read many orders at once, from version 8. That only decides which of them get a check.
+type Sift struct {
+	ChainID uint64
+	// Term and Number name it.
+	Term, Number uint64
+	// Turn chooses the endpoint, as in a chain.Query.
+	Turn   int
+	Probes []SiftProbe
+	Orders []SiftOrder
+	// OfQueue means that the orders are queued, so that it is part of their checks. Otherwise it can wait, and an order passes only if a second endpoint agrees.
+	OfQueue bool
+}
+
+// SiftCalls is about how many calls a sift of so many orders takes, with its canaries.
+func SiftCalls(orders int) int {
+	const ofConditions, ordersInCall = 2, 200
+	return ofConditions + min(orders, 1) + (orders+ordersInCall-1)/ordersInCall
+}
+
+// SiftProbe is a condition's call.
+type SiftProbe struct {
+	Probe order.Probe
+	// Updated is as in a Watch.
+	Updated bool
+}
+
+// SiftOrder is an order as one address would send it, through Guard unless that is zero.
+type SiftOrder struct {
+	Spec        *order.Spec
+	From, Guard common.Address
+}
+
+// Sifted answers a Sift. Its lists are empty if the chain has no current head.
+type Sifted struct {
+	ChainID, Term, Number uint64
+	Block                 uint64
+	Probes                []Glimpse
+	Orders                []Sifting
+}
+
+// Glimpse is what one endpoint gave for a condition's call.
+type Glimpse struct {
+	// Valued is false if it gave no Value.
+	Valued bool
+	Value  uint256.Int
+	// Behind means that it read an earlier block.
+	Behind bool
+}
+
+// SiftOutcome is what a sift found of an order.
+type SiftOutcome uint8
+
+// The outcomes.
+const (
+	// SiftUnknown may pass, as an endpoint's failure does.
+	SiftUnknown SiftOutcome = iota
+	// SiftUnfit means that only a check can judge the order.
+	SiftUnfit
+	SiftPasses
+	SiftUntrue
+	SiftReverts
+)
+
+// Sifting is that with its grounds.
+type Sifting struct {
+	Outcome SiftOutcome
+	// Condition is the one that is untrue, counting Spec.Conditions from 0. Glimpse is of that, or else of the trigger.
+	Condition int
+	Glimpse   Glimpse
+	Failure   order.Failure
+}
+
+// BlockedView counts the stops that cannot run for one cause.
+type BlockedView struct {
+	Contract common.Address
+	Selector []byte
+	// Failure is the latest of one of them.
+	Failure order.Failure
+	Stops   int
+	// Oldest is for how long the first of them has been blocked.
+	Oldest time.Duration
+}
+
+// Add counts more stops, of which the first has been blocked for so long.
+func (v *BlockedView) Add(stops int, oldest time.Duration) {
+	v.Stops, v.Oldest = v.Stops+stops, max(v.Oldest, oldest)
+}
+
+// SumBlocked adds up the views that have one reason.
+func SumBlocked(views []BlockedView, reason order.Reason) BlockedView {
+	sum := BlockedView{Failure: order.Failure{Reason: reason, Detail: "other causes"}}
+	for _, view := range views {
+		if view.Failure.Reason == reason {
+			sum.Add(view.Stops, view.Oldest)
+		}
+	}
+	return sum
+}

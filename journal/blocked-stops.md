@@ -1,0 +1,60 @@
+# Blocked stops
+
+**The problem.** A stop whose trigger held and whose check failed went round for ever: fired, queued, checked, ruled on, rested for up to 5 s. Each round took two log entries, two events and several calls.
+Beside 100,000 of them, [case R8](honest-benchmarks.md) never landed its cascade. The rest made a stop-limit [miss its window](bug-513-a-missed-window.md), and [nothing warned](bug-514-silent-stops.md) of a halted venue.
+
+## The design
+
+The ledger knows one thing: since when a stop has been blocked. Such a stop is out of the index of triggers, and `Op.Wake` queues it again. All else is the leader's, in package `blocked`, and is learnt again after an election.
+
+A *sift* is a list of conditions' calls and of stops, which the follower reads through the lens on one endpoint. For a stop's own call the lens is put at its real sender, the key or the guard, and *rehearses* it in a frame that reverts.
+
+| A sift finds | The stop then waits | It is sifted again |
+|---|---|---|
+| A false condition | At a *gate*, ordered by its bound | When a reading of that one call opens the gate |
+| A revert | In a *pile* with those that have its trigger's call and revert alike | When that call's value changes, one of them passes, or the slow round comes |
+| No verdict | As *opaque* | In the slow round. It gets checks four times as often. |
+| A pass, on two endpoints | It is woken. | |
+
+Making a pile due is one assignment, and a reading visits only the gates that it opens. So the leader's work follows the sifts, which the quota bounds, and not the book.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Who holds the second triggers? | The leader, which asks the follower for reads | The follower's book of triggers. 50,000 closed positions are each one unit from their bound, so they would all count as near, and push real triggers out. |
+| Does the ledger store which condition failed? | No | A check's verdict names it only in words, and a stored cause must be rewritten whenever it changes. The price is one sift of every stop after an election. |
+| Is one endpoint's pass enough to wake? | No, the next must agree, or the one after it | An endpoint that passes everything would have every stop woken and blocked again at each of its turns. |
+| Do rehearsals share state? | No | In a row they are cheaper, but the sound stops of a cascade would move the price for those behind, which would then revert just as the stale ones do. |
+| Does one pass wake all that reverted alike? | It makes them all due for a sift | In R8 the price comes back for 500 of 25,000 that revert with the same error. |
+| What if a blocked stop's trigger turns false? | That is a gate too, for 10 s. Then it rests as before. | At once: a price that hovers at the trigger would write three entries for each stop at each crossing. Never: it would fire later than other stops, and inside a quarter of the quota. |
+| How do tags take turns? | By eight classes: a tag's first 8 stops, its next 24, and so on | A ring of tags in each pile is exact, but costs a node and a map's entry for each tag in each pile. |
+
+These were argued on paper. Only the order within a class was built both ways, below.
+
+## When sifts are wrong
+
+A sift reads every condition as a view, has no postconditions, and its sender has code. So it can be wrong in the same way for ever, in either direction.
+
+- **It passes what checks fail.** A stop that is blocked again after a wake is not woken by sifts until one has failed it. So it is written twice, and then waits for a check outside the queue.
+- **It fails what checks pass.** One stop a second gets a cross-check, which writes nothing, and causes take turns. After three of a cause in a row have passed there and failed a sift, all of that cause are woken.
+- **One endpoint is wrong.** Each slow round begins on another.
+
+If a sift is wrong about only a few stops of a large cause, their bound is the round of checks: a second for each stop, so a day at 100,000. That is the design's weakest point.
+
+## A crowd that fires with a cascade
+
+While a kind's failures lead its passes by 16, and 128 orders wait, its stops are sifted before they are handed out. One is blocked on that word only if a condition is false, or it reverts with an error that a check has seen for its kind. The rest get checks.
+Conditions are read first, and only the calls whose conditions hold are rehearsed. A cascade with no failures pays nothing.
+
+## The alarm
+
+Closed positions never page, since a false condition is what the trader asked for. Reverts page after 20 s, if 100 are alike, or more than 10 have come with no order of their function signed since.
+A count alone fails both ways: stale stops add up over weeks, and a small venue's halt blocks few. A new leader does not know what was signed before it, so an election ends the second kind of warning until 11 more stops are blocked.
+
+## What the first runs showed
+
+R8 with its crowd, on Base, on four shared cores, one run each.
+
+- **Small piles starved large ones.** Piles first took turns of 16 stops. Each pass made them all due again, so the small markets were tried over and over. 315 of 500 stops had landed a minute after their price came back. A pile now gives all that it owed when its turn came, and all 500 were woken in 20 s.
+- **The quota's pace was the wrong one.** Sifts were paced by the time of an order's check, which swung from 10 to 50 ms, and reads of 256 calls cost as much as sifts of stops. They are now charged their calls, at the endpoints' limits.
