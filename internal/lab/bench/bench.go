@@ -52,7 +52,9 @@ type Options struct {
 	Bare bool
 	// GasLimits gives each order of an R case a gas limit.
 	GasLimits bool
-	Layout    devnet.Layout
+	// Quotas states the providers' quotas in an R case's cluster.toml.
+	Quotas bool
+	Layout devnet.Layout
 	// CPUs is the threads of each node, by role.
 	CPUs map[string]int
 	// Set changes cluster.toml. Its keys are "tuning.NAME" and "chain.NAME".

@@ -106,6 +106,8 @@ func (p *plan) accepts(o Options) error {
 		return errors.New("--chain-model, --elasticity and --market go with the cases on full chains, C1 to C7 and the R cases")
 	case o.GasLimits && (p.contest == nil || p.contest.real == nil):
 		return errors.New("--gas-limits goes with the R cases, since the others' orders have limits anyway")
+	case o.Quotas && (p.contest == nil || p.contest.real == nil):
+		return errors.New("--quotas goes with the R cases, which have providers")
 	case p.outside != (len(l.RPC) > 0):
 		return errors.New("--rpc goes with --case anvil, which needs it")
 	case o.Cluster == "" && len(o.Witnesses)+len(o.Loaders) > 0:
@@ -145,6 +147,7 @@ func (p *plan) listChanges() {
 	note(p.Requests == Gathered, "the client gathers each millisecond's orders into one request")
 	note(p.Bare, "no preconditions or simulation")
 	note(p.GasLimits, "every order gives a gas limit")
+	note(p.Quotas, "the providers' quotas are stated")
 	note(!maps.Equal(p.mix, load.Standard()), "no doomed or exclusive orders")
 	note(p.patience > 0, "clients give up after %s", p.patience)
 	note(p.Orders > 0, "a burst of %d orders", p.Orders)
@@ -233,6 +236,9 @@ func (p *plan) load(chains []uint64) load.Config {
 func (p *plan) configure(file *config.File) error {
 	for i := 0; p.contest != nil && p.contest.real != nil && i < len(file.Chains); i++ {
 		file.Chains[i].Allow = append(file.Chains[i].Allow, config.AllowFile{To: config.Address(p.contest.real.venue())})
+		if p.Quotas {
+			file.Chains[i].Quota = quotasOf(p.contest.real.providers)
+		}
 	}
 	for name, value := range p.Set {
 		table, key, _ := strings.Cut(name, ".")

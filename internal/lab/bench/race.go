@@ -44,6 +44,8 @@ type race struct {
 	firedIn int
 	// calls holds the chain's count of RPC calls, each second from the start.
 	calls []callCount
+	// refusedAtFirst is the share of calls that were refused in the opening of its cascade.
+	refusedAtFirst *float64
 	// withdrawn is when what was left of the flood was cancelled.
 	withdrawn time.Time
 	// landings are the ideal sender's, by its reference.
@@ -190,6 +192,9 @@ func (r *run) compete(ctx context.Context) error {
 		return r.everyRace(working, func(c *race, ctx context.Context) error {
 			if err := c.fire(ctx); err != nil {
 				return err
+			}
+			if r.contest.cascades > 0 {
+				aside.Go(func() { c.countRefusals(running) })
 			}
 			if r.contest.spike || c.churn != nil {
 				aside.Go(func() { c.chop(running) })

@@ -210,6 +210,8 @@ type RealFigures struct {
 	PerS float64 `json:"landed_per_s"`
 	// CheckedTwice is the share of orders whose call was simulated on more than one block.
 	CheckedTwice float64 `json:"checked_twice"`
+	// Refused is the share of calls that the providers refused in the 2 s after the price move.
+	Refused *float64 `json:"refused_at_first,omitzero"`
 	// FirstSent runs from the price move's block until the chain holds the first stop on a shared price.
 	FirstSent *float64 `json:"first_sent_ms,omitzero"`
 	// Gas is the mean of the orders that landed. GasRatio holds it against the ideal's, and GasOverBare against a bare batch's.
@@ -231,7 +233,7 @@ type RealFigures struct {
 
 // addReal holds the rate against an ideal sender that has the quotas too, and urgent orders against fixed limits.
 func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
-	more := &RealFigures{StallFigures: c.stall.figures(entrants), ChurnFigures: c.churn.figures(c)}
+	more := &RealFigures{Refused: c.refusedAtFirst, StallFigures: c.stall.figures(entrants), ChurnFigures: c.churn.figures(c)}
 	s.RealFigures = more
 
 	rationed := c.ideal()
