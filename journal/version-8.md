@@ -23,6 +23,7 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [A used key](used-keys.md) | `laneRecord.Start` | `Configure.AcceptNonce` |
 | [The second guard](second-guard.md) | `Manifest.Layout` and `Raise`, `Member.Raisable`, `Supply.Uses`, `Overhead.Raise` | None. The ledger rebuilds a carrier from its manifest, so it knows every layout. |
 | [Halving](halving.md) | Nothing | `Op.Oversized` |
+| [One member's trouble](one-members-trouble.md) | Nothing. The halving of company is counted from `Tries`. | None |
 | [Blocked stops](blocked-stops.md) | `LastCheck.BlockedSince`. The state stays `Waiting`. What blocks a stop is the leader's, and is learnt again after an election. | A `Ruling` blocks, and `Op.Wake` queues the stops that it names. |
 | [A given-up try's verdict](bug-561-a-lost-verdict.md) | `Seat.Ends`, set sooner | None |
 | [A refused order's 30 s](bug-591-elections-prolong-a-refused-order.md) | `LastCheck.RefusedSince` | `Ruling.RefusedSince` |
@@ -32,7 +33,6 @@ Version 8 may change until its release. A field enters the code only with the ru
 
 | Rule | Stored | Operation |
 |---|---|---|
-| One member's trouble | `Seat.Excused` exists. The halving of company is counted from `Tries`. | None |
 | An order's story | `Order.Story`: first firing (time, block, value), failed checks, inclusion time, time waited by cause, and when a suspended check first passed. | `fire` and the inclusion write their parts. The leader's waits go with `Journal` and `Ruling`. |
 | Suspensions | `chainRecord.Suspensions`: name, contract, selector, prefix, who and when. Each shard has its own copy. | `Op.Suspend` and `Op.Lift`, which releases or cancels in bounded steps like a prefix's cancellation. `journal` refuses a suspended order, so one place enforces it. |
 | Watches | Table `w`: a definition, its generation and its cursor. Table `x`: watch and subject, to the last version, its count of runs and its pause. A run is an ordinary order with `Spec.Watch` set, which no client can set. | `Op.Watch` defines or removes. `Op.Resolved` has the follower's epoch, the answers and the new cursor, and is applied through submit, revise and cancel. |

@@ -36,3 +36,22 @@ func TestOnlyAShunnedCarrierOfSeveralMayBeGivenUpForItsSize(t *testing.T) {
 		}
 	}
 }
+
+// Bug 616.
+func TestANoopForACarriersSizeMayLoseItsRace(t *testing.T) {
+	for givenUpIn, unexplained := range map[uint64]int{13: 0, 11: 1} {
+		w := new(world)
+		members := []*fakeOrder{w.accept("a", 10, mayTryAgain), w.accept("b", 10, mayTryAgain)}
+		whole := w.carry(10, members...)
+		call := whole.tx
+		w.sign(whole.fakeOrder, noop, givenUpIn)
+		whole.tx = call
+		for _, o := range members {
+			o.final.Attempts = whole.final.Attempts
+		}
+		whole.run(givenUpIn+1, carried.Succeeded, carried.Succeeded)
+		if report := must.Get(Check(w.record(t))); report.ByRule[falseReason.name] != unexplained {
+			t.Errorf("given up in block %d:\n%s", givenUpIn, report)
+		}
+	}
+}

@@ -79,12 +79,13 @@ func (j *judge) objectToGivingUp(s *story) string {
 }
 
 // mayBeTooLarge reports whether a delayed member has company, and blocks have shunned a carrier of several that stood first in its lane:
-// its own, or one that was ahead of its own when that was signed.
+// its own, or one that was ahead of its own when that was signed. A member whose carrier was mined in place of the no-op is not delayed.
 func (s *story) mayBeTooLarge(signed, by int64) bool {
-	if s.last.Reason != "delayed" || !s.isMember() || s.last.Seat.Size < 2 {
+	signer := s.last.Signer
+	mined, _ := s.chain.receipt(signer, s.last.Nonce)
+	if ran := len(mined.records) > 0; s.last.Reason != "delayed" && !ran || !s.isMember() || s.last.Seat.Size < 2 {
 		return false
 	}
-	signer := s.last.Signer
 	first, _ := s.chain.openBetween(signer, signed, by)
 	for nonce := first; nonce <= s.last.Nonce; nonce++ {
 		sent := s.chain.lanes[signer].sent[nonce]

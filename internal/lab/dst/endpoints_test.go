@@ -319,6 +319,9 @@ func (r *rpcClient) tryPart(purpose endpoint.Purpose, part *endpoint.Part, try *
 				continue
 			}
 			truth := c.answer(b, q)
+			if q.Carrier {
+				r.w.counts["carriers simulated"]++
+			}
 			switch {
 			case q.Kind == chain.Fingerprint:
 				truth = n.fingerprint(b, q)

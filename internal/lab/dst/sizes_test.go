@@ -190,3 +190,36 @@ func TestACarrierThatIsMinedAfterAllTeachesNoSize(t *testing.T) {
 		require(after > usual*2/3 && w.counts["carriers' attempts: noop"] == 0, "carriers had %d members, and now have %d", usual, after)
 	}, guarded, roomy, withKeys(maxKeys))
 }
+
+// Bug 616.
+func TestBlocksThatComeInABurstGiveNoCarrierItsNoop(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		specs := []*order.Spec{w.newOrder(c, 0), w.newOrder(c, 0)}
+		w.together(c, specs...)
+		for range 20 {
+			c.mine(true)
+			w.run(100 * time.Millisecond)
+		}
+		c.shunned = nil
+		w.confirms(specs...)
+		require(w.counts["carriers' attempts: noop"] == 0, "a carrier of 2 s got its no-op")
+	}, guarded, roomy, withKeys(1))
+}
+
+// Bug 616.
+func TestACarrierThatAReorgHasUndoneTeachesNoSize(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		usual, from := w.burst(c), c.head.Number
+		specs := w.submitPlain(c, 10)
+		w.awaitState(order.Included, specs...)
+		undone := w.seats(specs[len(specs)-1])[0].carrier.slot
+		c.shunned = func(tx *transaction) bool {
+			return tx.from == undone.Lane.Signer && tx.nonce == undone.Nonce && calls(tx)
+		}
+		c.reorg(c.head.Number-from, false)
+		w.run(10 * time.Second)
+		c.shunned = nil
+		after := w.burst(c)
+		require(after > usual*2/3, "carriers had %d members, and now have %d", usual, after)
+	}, guarded, roomy, withKeys(maxKeys))
+}

@@ -24,7 +24,7 @@ func (l *Leader) reviewCarriers() {
 		l.reviewSizes(c) // Before any member goes on.
 		cursor := c.state.Cursor.Number
 		for _, ln := range c.lanes {
-			heldUp := ln.queue.Health == wire.Stuck || ln.queue.Health == wire.Unfunded
+			heldUp := ln.queue.Health == wire.Stuck && !ln.queue.Moves() || ln.queue.Health == wire.Unfunded
 			if !heldUp || ln.reviewedIn == cursor || l.catchesUp(c) || !slices.ContainsFunc(c.lanes, (*laneState).sends) {
 				continue
 			}

@@ -29,7 +29,7 @@ func (l *Leader) reviewSizes(c *chainState) {
 			continue
 		}
 		c.queue.NoteMisfit(carrier, now)
-		hadItsTime := time.Duration(blocks)*c.profile.BlockTime >= clearAfter
+		hadItsTime := min(time.Duration(blocks)*c.profile.BlockTime, l.now.Wall.Sub(carrier.Attempts[0].At)) >= clearAfter // Blocks may come in a burst.
 		if blocks >= leftAfterBlocks && (c.queue.KnownTooLarge(carrier, now) || hadItsTime && (!hasWay || l.holdsBack(ln))) {
 			l.clear(ln, carrier)
 			hasWay = true
@@ -70,7 +70,10 @@ func (l *Leader) ignoredIn(ln *laneState) (carrier *order.Order, blocks int) {
 	}
 	first, stall := l.firstOpen(ln), l.ledger.Stall(ln.id)
 	blocks = min(stall.Skips, ln.queue.BlocksSinceMove()) // A block that does not come is a skip too, and says nothing of sizes.
-	if first == nil || !ledger.MayBeHalved(first) || stall.Nonce != first.Nonce || blocks == 0 || !ln.chain.queue.HadRoomFor(first.Newest()) {
+	if first == nil || !ledger.MayBeHalved(first) || stall.Nonce != first.Nonce || blocks == 0 {
+		return nil, 0
+	}
+	if queue := ln.chain.queue; !queue.HadRoomFor(first.Newest()) || queue.WasMined(first) {
 		return nil, 0
 	}
 	return first, blocks

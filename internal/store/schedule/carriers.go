@@ -27,8 +27,6 @@ const (
 	companyPart = 4
 	// An order is thrifty if its max_fee allows less than thriftyRise times today's price. It would keep its carrier from being bumped.
 	thriftyRise = 8
-	// An order rides alone once aloneAfter of its carriers have stuck or got no-ops.
-	aloneAfter = 2
 )
 
 // mixedSizes are the multiples of a full carrier that a backlog's batches get in turn. The large ones save gas and calls,
@@ -204,30 +202,19 @@ func (t *Ticket) class() class {
 	return ordinary
 }
 
-// ridesAlone reports whether company must cost an order no more. Any other member can get a carrier its no-op, by being cancelled or
-// by being a call that no miner takes, and any member ahead can make a check fail. An order that the ledger keeps refusing costs the others.
-func (t *Ticket) ridesAlone() bool {
-	lost := 0
-	for i := range t.order.Tries {
-		if wasLost(&t.order.Tries[i]) {
-			lost++
-		}
-	}
-	isLastTry := !t.order.MayTryAfterNoop()
-	return lost >= aloneAfter || isLastTry || t.isSuspect() || t.failedInCompany || t.survived < 0
+// rider is a ticket of a batch that is being cut.
+type rider struct {
+	*Ticket
+	item  wire.Item
+	class class
+	feeds string
+	book  int
 }
 
 // cut orders a guarded batch by priority, class, feed and book, and divides it into carriers of about equal gas. It is the filling's own, or was split off that.
 func (f *filling) cut(b *batch, now time.Duration) *batch {
 	if !b.tickets[0].guarded() {
 		return b
-	}
-	type rider struct {
-		*Ticket
-		item  wire.Item
-		class class
-		feeds string
-		book  int
 	}
 	riders, books := make([]rider, len(b.items)), map[*book]int{}
 	for i, t := range b.tickets {
@@ -237,7 +224,7 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 	slices.SortStableFunc(riders, func(a, b rider) int {
 		survivorsFirst := cmp.Compare(min(a.class, ordinary), min(b.class, ordinary))
 		return cmp.Or(survivorsFirst, cmp.Compare(rankOf(a.priority()), rankOf(b.priority())), cmp.Compare(a.class, b.class),
-			cmp.Compare(a.feeds, b.feeds), cmp.Compare(a.book, b.book))
+			cmp.Compare(a.feeds, b.feeds), cmp.Compare(b.failedBehind, a.failedBehind), cmp.Compare(a.book, b.book))
 	})
 	each := b.gas / max(math.Round(b.gas/f.carrierGas), 1)
 	most := f.lane.chain.carrying.sizes.most(now)
@@ -249,7 +236,7 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 			adds[inBytes] += usualFeedBytes
 		}
 		full := gas >= each || load.plus(adds).exceeds(most) || i > 0 && b.carriers[len(b.carriers)-1] >= min(seats, r.mostCompany())
-		if i == 0 || full || r.item.Leads || r.class == solitary || r.class != riders[i-1].class {
+		if i == 0 || full || !r.mayFollow(&riders[i-1]) {
 			b.carriers, gas, load, seats = append(b.carriers, 0), 0, size{}, halving.None
 		}
 		b.tickets[i], b.items[i], gas, load, seats = r.Ticket, r.item, gas+r.expected, load.plus(adds), min(seats, r.mostCompany())

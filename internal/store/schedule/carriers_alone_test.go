@@ -15,7 +15,7 @@ func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
 		spec     order.Spec
 		tries    []order.Try
 		standing evidence.Strength
-		company  bool
+		company  int
 		alone    bool
 	}{
 		"once":                        {spec: order.Spec{Once: true}, alone: true},
@@ -23,10 +23,12 @@ func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
 		"a rearm left":                {spec: order.Spec{Rearm: 1}},
 		"its last try":                {spec: order.Spec{Rearm: 1}, tries: []order.Try{stuck}, alone: true},
 		"one cancellation of another": {tries: []order.Try{excused}},
-		"two cancellations of others": {tries: []order.Try{excused, excused}, alone: true},
+		"two cancellations of others": {tries: []order.Try{excused, excused}},
+		"two stuck carriers":          {tries: []order.Try{stuck, stuck}, alone: true},
 		"skips":                       {tries: []order.Try{skipped, skipped, skipped}},
 		"one failed check":            {standing: evidence.Lone},
-		"a failure in company":        {company: true, alone: true},
+		"two failures in company":     {company: 2},
+		"three failures in company":   {company: 3, alone: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newGuardedRig(1)
@@ -34,7 +36,7 @@ func TestAnOrderRidesAloneOnceCompanyMustCostItNoMore(t *testing.T) {
 			r.flood("", 5, c.spec)
 			for id := order.ID(1); id <= 5; id++ {
 				r.change(id, func(o *order.Order) { o.Tries = c.tries })
-				r.tickets[id].failures.Strength, r.tickets[id].failedInCompany = c.standing, c.company
+				r.tickets[id].failures.Strength, r.tickets[id].failedBehind = c.standing, c.company
 			}
 			if signed := r.sign(); len(signed) != 5 || (len(carriersOf(signed)) == 5) != c.alone {
 				t.Fatalf("%d orders ride in %d carriers", len(signed), len(carriersOf(signed)))

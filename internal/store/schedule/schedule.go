@@ -84,6 +84,7 @@ type Scheduler struct {
 	revisions revisions
 	// answerWait is what AwaitAnswers was given.
 	answerWait func(*order.Order) time.Duration
+	places     places
 }
 
 // New begins a term with the ledger's queued orders, which keep their ages.
@@ -149,9 +150,10 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 			t.spoil()
 		}
 		s.enter(t, gone)
+		s.places.keep(t, now.Monotonic)
 		due, rank = t.due, t.rank
-	} else if old != nil && old.HasSlot() && o.DueAt != 0 { // Its next try keeps its place.
-		due -= max(now.Wall.Sub(o.DueAt), 0)
+	} else if old != nil && o.State == order.Queued {
+		due = s.places.of(old, o, now)
 	}
 	if o.State == order.Queued && s.tickets[o.ID] == nil { // An early order has its ticket.
 		s.tickets[o.ID] = s.issue(o, due, rank)

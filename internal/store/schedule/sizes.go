@@ -48,6 +48,8 @@ type sizes struct {
 	misfits []misfit
 	// noted has each lane's last misfit, which counts only once.
 	noted map[common.Address]order.ID
+	// minedTo has, for each lane, one past the last carrier that any block has taken.
+	minedTo map[common.Address]order.Nonce
 	// reviewAt is when the unmined carriers are next looked at.
 	reviewAt time.Duration
 }
@@ -61,7 +63,10 @@ type misfit struct {
 }
 
 func newSizes() sizes {
-	return sizes{noted: map[common.Address]order.ID{}, limits: [measures]halving.Limit{halving.New(sizeStep), halving.New(sizeStep)}}
+	return sizes{
+		noted: map[common.Address]order.ID{}, minedTo: map[common.Address]order.Nonce{},
+		limits: [measures]halving.Limit{halving.New(sizeStep), halving.New(sizeStep)},
+	}
 }
 
 func sizeOf(carrier *order.Order) size {
@@ -88,6 +93,7 @@ func (s *sizes) most(now time.Duration) size {
 // mined takes a carrier that a block has taken. If that is a misfit, its own size refutes it.
 func (s *sizes) mined(carrier *order.Order, now time.Duration) {
 	members, mined := carrier.Manifest.Members, sizeOf(carrier)
+	s.minedTo[carrier.Signer] = max(s.minedTo[carrier.Signer], carrier.Nonce+1)
 	for m := range s.limits {
 		s.limits[m].Passed(mined[m], now)
 	}
@@ -106,6 +112,11 @@ func (s *sizes) mined(carrier *order.Order, now time.Duration) {
 		}
 		return true
 	})
+}
+
+// WasMined reports whether a carrier is unmined only since a reorg. It is then missing from the pools, whatever its size.
+func (c *Chain) WasMined(carrier *order.Order) bool {
+	return carrier.Nonce < c.carrying.sizes.minedTo[carrier.Signer]
 }
 
 // HadRoomFor reports whether the newest block had the gas for a call, and its price met the market.
@@ -152,16 +163,3 @@ func (c *Chain) KnownTooLarge(carrier *order.Order, now time.Duration) bool {
 func (c *Chain) MayBeTooLarge(carrier *order.Order, now time.Duration) bool {
 	return sizeOf(carrier).wellOver(c.carrying.sizes.most(now))
 }
-
-// mostCompany returns how many members an order's next carrier may have: half as many as the last that never brought it into a block.
-func (t *Ticket) mostCompany() int {
-	most := halving.None
-	for i := range t.order.Tries {
-		if try := &t.order.Tries[i]; wasLost(try) {
-			most = min(most, halving.Half(try.Seat.Members))
-		}
-	}
-	return most
-}
-
-func wasLost(try *order.Try) bool { return try.Seat != nil && try.Inclusion.Record == nil }

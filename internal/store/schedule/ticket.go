@@ -70,9 +70,8 @@ type Ticket struct {
 	refusal  error
 	// batched means that it is guarded, and that its allow entry lets it share a carrier.
 	batched bool
-	// failedInCompany means that a check of it has failed behind another member. unread is for its item.
-	failedInCompany bool
-	unread          int
+	// failedBehind counts its checks that have failed behind a member that ran. unread is for its item.
+	failedBehind, unread int
 	// gasLimit, unless zero, is the limit that its next check should try.
 	gasLimit uint64
 	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.

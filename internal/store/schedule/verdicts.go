@@ -113,7 +113,10 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 func (t *Ticket) cameBack(b *batch, verdict *wire.Verdict) {
 	setBack := b.spoilt
 	if verdict != nil {
-		setBack, t.failedInCompany, t.unread = verdict.Displaced, t.failedInCompany || verdict.InCompany, cmp.Or(verdict.Unread, t.unread)
+		setBack, t.unread = verdict.Displaced, cmp.Or(verdict.Unread, t.unread)
+	}
+	if verdict != nil && verdict.InCompany {
+		t.failedBehind++
 	}
 	if setBack && t.survived >= 0 {
 		t.survived++
