@@ -130,6 +130,7 @@ func (c *race) load() load.Config {
 	config.Stages, config.Mix = nil, nil
 	if s := c.run.contest.real; s != nil {
 		config.Venue, config.Pools, config.Troubled, config.Churned = !s.pools, s.pools, s.troubled, s.churned
+		config.Enforced = s.enforced
 		config.GasLimits, config.MaxFee = c.run.GasLimits, generosity*c.rules.OrderGas*c.rules.Ceiling
 	}
 	return config

@@ -28,6 +28,8 @@ type setting struct {
 	views bool
 	// guarded sends the orders through a guard.
 	guarded bool
+	// enforced leaves the precondition on health to the venue.
+	enforced bool
 	// pools has them trade on the pools, in place of the venue.
 	pools bool
 	// troubled adds a rival, hostile orders and urgent ones.
@@ -221,6 +223,8 @@ type RealFigures struct {
 	// Floor is the least wait that this gas allows, and OverFloor by how much the wait passes what the case adds to that.
 	Floor     float64 `json:"floor_ms"`
 	OverFloor float64 `json:"over_floor_ms"`
+	// OverHalf is by how much it passes half the ideal's, and half a second or a block.
+	OverHalf float64 `json:"over_half_ms"`
 	// GapOver is by how much the longest gap passes 10 s and three blocks.
 	GapOver float64 `json:"gap_over_ms"`
 	// FiredRatio is the median wait of orders whose trigger was already true, over that of orders with only preconditions.
@@ -262,6 +266,7 @@ func (s *Standing) addReal(c *race, entrants []entrant, ours outcome) {
 	more.GasRatio, more.GasOverBare = ratio(more.Gas, c.yardstick.alone), ratio(more.Gas, c.yardstick.bare)
 	more.Floor = c.floor(entrants, more.Gas, c.timed)
 	more.OverFloor = lateBy(s.Wait, c.nearFloor(more.Floor, c.run.contest.real.overFloor))
+	more.OverHalf = lateBy(s.Wait, s.IdealWait/2+c.limit(floorStart, 1))
 	more.BookFigures, more.StaleFigures = c.book.figures(c, entrants, more.OverFloor), c.stale.figures(c, entrants, ours, more.Gas)
 	if median := func(kind load.Kind) float64 { return percentile(c.waits(entrants, ours, ofKind(kind)), 50) }; c.run.contest.real.halfFired {
 		more.FiredRatio = new(timesOver(median(load.Stop), median(load.Plain)))

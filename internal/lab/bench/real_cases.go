@@ -20,7 +20,10 @@ func realCases() []benchCase {
 			{name: "r1-direct", contest: realCascade(ordinary(), keptUp).with(withFewCalls)},
 			{name: "r1-views", contest: realCascade(ordinary(func(s *setting) { s.views = true }), keptUp).with(withFewCalls)},
 		}},
-		{name: "R2", title: "The same cascade, through a guard", scenarios: []scenario{r2, {name: "nitro", contest: r2.contest.with(onNitro)}}},
+		{name: "R2", title: "The same cascade, through a guard", scenarios: []scenario{
+			r2, {name: "nitro", contest: r2.contest.with(onNitro)},
+			{name: "enforced", contest: realCascade(ordinary(guarded, func(s *setting) { s.enforced = true }), atMost("over_half_ms", 0), atMost("gas_ratio", 0.5)).with(withFewCalls)},
+		}},
 		{name: "R3", title: "Positions that each have a trigger, beside a million stops", scenarios: []scenario{
 			largeBook("r3-book"), largeBook("r3-guarded", guarded),
 			{name: "r3-room", plan: func(p *plan) { p.Orders = 1 }, contest: withPositions(100_000, ordinary())},
