@@ -43,7 +43,7 @@ func word(n int64) uint256.Int {
 }
 
 func condition(place uint32, op order.Op, bound int64) order.Condition {
-	return order.Condition{Probe: order.Probe{Word: place}, Op: op, Signed: op >= order.Lt, Value: word(bound)}
+	return order.Condition{Probe: order.Probe{Word: place, Data: fmt.Append(nil, place)}, Op: op, Signed: op >= order.Lt, Value: word(bound)}
 }
 
 var fired = condition(0, order.Lte, 1000)
@@ -149,7 +149,7 @@ func TestTheCostOfBlockedStopsDoesNotGrowWithTime(t *testing.T) {
 			for minute := range 2 {
 				r.sifts, r.checks = 0, 0
 				r.wander(time.Minute)
-				if most := int(idleSifts*time.Minute/siftTime + time.Minute/blockTime); r.sifts > most || r.checks > 60 || r.writes > 0 {
+				if most := int((idleSifts+1)*time.Minute/siftTime + time.Minute/blockTime); r.sifts > most || r.checks > 60 || r.writes > 0 {
 					t.Errorf("minute %d took %d sifts, %d checks and %d writes", minute, r.sifts, r.checks, r.writes)
 				}
 			}
@@ -214,20 +214,42 @@ func TestALargeMarketIsNotStarvedBySmallOnesThatKeepMoving(t *testing.T) {
 	}
 }
 
+func TestAQuietPriceIsReadAtEachBlockBesideBusyClosedPositions(t *testing.T) {
+	r := newRig()
+	for i := range 20_000 {
+		r.block(fmt.Sprint(i), 0, condition(uint32(1+i%2000), order.Gte, 100))
+	}
+	limited := r.block("limited", 0, condition(0, order.Gte, 100))
+	for range 5 {
+		for place := range uint32(2000) {
+			r.values[1+place]++
+		}
+		r.run(roundRest)
+	}
+	for r.ofProbes.began == 0 {
+		r.run(step)
+	}
+	r.run(2 * time.Second)
+	r.values[0] = 100
+	if r.run(blockTime + 3*siftTime); r.wokenAt[limited.ID] == 0 {
+		t.Error("it waits for the slow round")
+	}
+}
+
 func TestOnePassMakesAllDueThatFailedAlike(t *testing.T) {
 	r := newRig()
 	r.halted = true
 	for i := range 100_000 {
 		r.block(fmt.Sprint(i), 0)
 	}
-	for r.run(time.Minute); r.roundBegan == 0; {
+	for r.run(time.Minute); r.ofPiles.began == 0; {
 		r.run(step)
 	}
-	for r.roundBegan != 0 {
+	for r.ofPiles.began != 0 {
 		r.run(step)
 	}
 	r.halted = false
-	if rest := r.roundAt - r.pace.Now; rest < 10*time.Second {
+	if rest := r.ofPiles.nextAt - r.pace.Now; rest < 10*time.Second {
 		t.Fatalf("the slow round rests for only %s", rest)
 	}
 	if r.run(8 * time.Second); r.Len() > 0 {

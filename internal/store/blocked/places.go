@@ -1,6 +1,7 @@
 package blocked
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -19,7 +20,8 @@ type probe struct {
 	name   common.Hash
 	number uint64
 	seat   seat
-	users  int
+	// weight sums up the stops that wait on it.
+	weight int
 	piles  []*pile
 	// last is its newest value, as of block. moves means that it has had another.
 	last  wire.Glimpse
@@ -27,16 +29,31 @@ type probe struct {
 	moves bool
 }
 
-// outranks puts first the calls that are known to move, and then those with the most stops.
-func (p *probe) outranks(q *probe) bool {
-	if p.moves != q.moves {
-		return p.moves
+// A call that is a stop's trigger too is likely a price, so that stop weighs triggerWeight. One that has moved counts movedWeight times.
+// A busy trader's closed position has many stops and moves too, and must not take a quiet market's place.
+const triggerWeight, movedWeight = 256, 4
+
+func weightOf(s *stop, c *order.Condition) int {
+	if trigger := &s.order.Spec.Trigger.Probe; c.Probe.To == trigger.To && bytes.Equal(c.Probe.Data, trigger.Data) {
+		return triggerWeight
 	}
-	return cmp.Or(q.users-p.users, cmp.Compare(p.number, q.number)) < 0
+	return 1
 }
 
-// use returns a call's probe, with one more user.
-func (b *Book) use(call wire.SiftProbe) *probe {
+func (p *probe) rank() int {
+	if p.moves {
+		return movedWeight * p.weight
+	}
+	return p.weight
+}
+
+func (p *probe) outranks(q *probe) bool {
+	return cmp.Or(q.rank()-p.rank(), cmp.Compare(p.number, q.number)) < 0
+}
+
+// use returns the probe of a stop's condition, with that stop's weight added.
+func (b *Book) use(s *stop, c *order.Condition) *probe {
+	call := wire.SiftProbe{Probe: c.Probe, Updated: s.order.Spec.Guarded && c.Probe.Append != nil}
 	name := wire.WatchName(call.Probe.Digest(), call.Updated)
 	p := b.probes[name]
 	if p == nil {
@@ -45,14 +62,14 @@ func (b *Book) use(call wire.SiftProbe) *probe {
 		b.probes[name], p.seat = p, b.probeRound.add(p, false)
 	}
 	b.ranked.Delete(p)
-	p.users++
+	p.weight += weightOf(s, c)
 	b.ranked.Set(p)
 	return p
 }
 
-func (b *Book) release(p *probe) {
+func (b *Book) release(p *probe, weight int) {
 	b.ranked.Delete(p)
-	if p.users--; p.users > 0 {
+	if p.weight -= weight; p.weight > 0 {
 		b.ranked.Set(p)
 		return
 	}
@@ -65,7 +82,7 @@ func (b *Book) saw(p *probe, seen wire.Glimpse, block uint64) (news bool) {
 	if seen.Behind {
 		block--
 	}
-	if !seen.Valued || p.users == 0 || block < p.block {
+	if !seen.Valued || p.weight == 0 || block < p.block {
 		return false
 	}
 	news = !p.last.Valued || p.last.Value != seen.Value
@@ -214,7 +231,7 @@ func (b *Book) owesStops() bool {
 	return false
 }
 
-// put moves a stop to a pile. If that has a probe, the stop must be in it already, or be among that probe's users.
+// put moves a stop to a pile. If that has a probe, the stop must be in it already, or count in that probe's weight.
 func (b *Book) put(s *stop, to *pile, due bool) {
 	switch {
 	case s.pile != to:
@@ -232,7 +249,7 @@ func (b *Book) put(s *stop, to *pile, due bool) {
 func (b *Book) lift(s *stop) {
 	if p := s.gate.probe; p != nil {
 		b.gates.Delete(s.gate)
-		b.release(p)
+		b.release(p, weightOf(s, s.gate.Condition))
 	}
 	if from := s.pile; from != nil {
 		from.remove(s.seat)
@@ -242,20 +259,15 @@ func (b *Book) lift(s *stop) {
 				b.piles.remove(from.listed)
 				p.piles = slices.DeleteFunc(p.piles, func(other *pile) bool { return other == from })
 			}
-			b.release(p)
+			b.release(p, triggerWeight)
 		}
 	}
 	s.gate, s.pile, s.seat = gate{}, nil, nil
 }
 
-// callOf returns how a stop's condition is read.
-func callOf(s *stop, c *order.Condition) wire.SiftProbe {
-	return wire.SiftProbe{Probe: c.Probe, Updated: s.order.Spec.Guarded && c.Probe.Append != nil}
-}
-
 // putAtGate moves a stop to the gate of a condition that was false at a block. A newer value may open that at once.
 func (b *Book) putAtGate(s *stop, c *order.Condition, seen wire.Glimpse, block uint64) {
-	p := b.use(callOf(s, c))
+	p := b.use(s, c)
 	b.lift(s)
 	s.gate = gate{p, c, s.order.ID, s}
 	b.gates.Set(s.gate)
@@ -268,7 +280,7 @@ func (b *Book) putAtGate(s *stop, c *order.Condition, seen wire.Glimpse, block u
 func (b *Book) putInPile(s *stop, seen wire.Glimpse, block uint64) {
 	to := s.pile
 	if to == nil || to.cause != s.cause {
-		p := b.use(callOf(s, s.order.Spec.Trigger))
+		p := b.use(s, s.order.Spec.Trigger)
 		b.lift(s)
 		at := slices.IndexFunc(p.piles, func(other *pile) bool { return other.cause == s.cause && other.class == int(s.class) })
 		if at < 0 {

@@ -12,7 +12,7 @@ const (
 	// A sift holds at most so many probes, stops and bytes.
 	siftProbes, siftStops, siftBytes = 1000, 1000, 1 << 20
 	// hotProbes is how many calls are read at each block.
-	hotProbes = 256
+	hotProbes = 512
 	// Those that append a source's bytes are also read in each feedPeriod.
 	feedPeriod = time.Second
 	// longestRound bounds the time for which the slow round is waited for, and its rest. In a moving market some pile is always due.
@@ -50,7 +50,9 @@ const (
 	readHot job = iota
 	// siftHopeful sifts the hopeful stops.
 	siftHopeful
-	// siftOwed takes what is owed of the piles and of the slow round.
+	// readCold reads all calls, in a slow round.
+	readCold
+	// siftOwed sifts the stops that piles owe, which is all of them in a slow round.
 	siftOwed
 	jobs
 )
@@ -79,23 +81,41 @@ type sifts struct {
 	restUntil, missedUntil [jobs]time.Duration
 	turn                   [jobs]int
 	// The hot calls were last read for hotBlock, at hotAt.
-	hotBlock uint64
-	hotAt    time.Duration
-	// The slow round, of which there have been so many, began at roundBegan, or is over if that is zero. The next is due at roundAt.
-	rounds              int
-	roundBegan, roundAt time.Duration
+	hotBlock          uint64
+	hotAt             time.Duration
+	ofProbes, ofPiles slowRound
+}
+
+// slowRound began at began, or is over if that is zero. The next is due at nextAt. There have been count of them.
+type slowRound struct {
+	count         int
+	began, nextAt time.Duration
+}
+
+// begins reports whether another does so now. owed says whether the last has anything left.
+func (r *slowRound) begins(owed bool, now time.Duration) bool {
+	switch {
+	case r.nextAt == 0:
+		r.nextAt = now + roundRest
+	case r.began != 0 && (!owed || now >= r.nextAt):
+		r.began, r.nextAt = 0, now+min(max(roundRest, restFactor*(now-r.began)), longestRound)
+	case r.began == 0 && now >= r.nextAt:
+		r.count, r.began, r.nextAt = r.count+1, now, now+longestRound
+		return true
+	}
+	return false
 }
 
 // Next returns a sift to ask for now, or nil. Its answer goes to Take.
 func (b *Book) Next(pace Pace) *Sift {
 	if len(b.stops) == 0 {
-		b.out, b.roundBegan, b.roundAt = nil, 0, 0
+		b.out, b.ofProbes, b.ofPiles = nil, slowRound{}, slowRound{}
 		return nil
 	}
 	if len(b.out) > 0 && pace.Now-b.out[0].askedAt > siftLost {
 		b.Take(b.out[0], &wire.Sifted{}, pace.Now, 0)
 	}
-	b.stepRound(pace.Now)
+	b.stepRounds(pace.Now)
 	for i := range jobs {
 		f := Sift{job: (b.lastJob + 1 + i) % jobs, askedAt: pace.Now}
 		if !b.mayAsk(f.job, pace) {
@@ -114,17 +134,14 @@ func (b *Book) Next(pace Pace) *Sift {
 	return nil
 }
 
-// stepRound begins each round on another endpoint, so that none has the last word on any stop.
-func (b *Book) stepRound(now time.Duration) {
-	switch {
-	case b.roundAt == 0:
-		b.roundAt = now + roundRest
-	case b.roundBegan != 0 && (b.probeRound.owed == 0 && !b.owesStops() || now >= b.roundAt):
-		b.roundBegan, b.roundAt = 0, now+min(max(roundRest, restFactor*(now-b.roundBegan)), longestRound)
-	case b.roundBegan == 0 && now >= b.roundAt:
-		b.rounds++
-		b.roundBegan, b.roundAt, b.turn[siftOwed] = now, now+longestRound, b.rounds
+// stepRounds begins each round on another endpoint, so that none has the last word on any stop.
+func (b *Book) stepRounds(now time.Duration) {
+	if b.ofProbes.begins(b.probeRound.owed > 0, now) {
+		b.turn[readCold] = b.ofProbes.count
 		b.probeRound.oweAll()
+	}
+	if b.ofPiles.begins(b.owesStops(), now) {
+		b.turn[siftOwed] = b.ofPiles.count
 		for p := range b.piles.all {
 			b.oweAll(p)
 		}
@@ -159,10 +176,11 @@ func (b *Book) fill(f *Sift, pace Pace) {
 		for room := true; room && b.hopeful.owed > 0; {
 			room = f.addStop(b.hopeful.next())
 		}
-	default:
+	case readCold:
 		for room := true; room && b.probeRound.owed > 0; {
 			room = f.addProbe(b.probeRound.next())
 		}
+	default:
 		for s := b.nextOwed(); s != nil && f.addStop(s); {
 			s = b.nextOwed()
 		}
@@ -172,7 +190,7 @@ func (b *Book) fill(f *Sift, pace Pace) {
 // addProbe and addStop report whether there is room for another.
 func (f *Sift) addProbe(p *probe) bool {
 	f.probes, f.Probes, f.bytes = append(f.probes, p), append(f.Probes, p.SiftProbe), f.bytes+p.Probe.Msgsize()
-	return len(f.probes) < siftProbes && f.bytes < siftBytes/2
+	return len(f.probes) < siftProbes && f.bytes < siftBytes
 }
 
 func (f *Sift) addStop(s *stop) bool {
