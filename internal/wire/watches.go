@@ -36,6 +36,9 @@ type Watching struct {
 	Watches []Watched
 	// Taken is the Number of the last Resolved that has been dealt with.
 	Taken uint64
+	// Link names the stream of reports. An epoch may outlast a leader or a connection, and with those some reports may be lost.
+	// The follower then begins again at each watch's Next, since its own cursor may rest on them.
+	Link time.Duration
 }
 
 // Watched is one watch, as its follower needs it.
@@ -62,7 +65,7 @@ type Due struct {
 type Resolved struct {
 	ChainID uint64
 	Epoch   order.Epoch
-	// Number counts the reports of the epoch from 1, over all of the chain's watches.
+	// Number counts the reports of the Link from 1, over all of the chain's watches.
 	Number     uint64
 	Watch      string
 	Generation uint64
@@ -78,6 +81,8 @@ type Resolved struct {
 	ReadTo uint64
 	// Trouble is why logs or answers cannot be had just now, or "". It is only shown.
 	Trouble string
+	// Link is the Watching's. A report of another is dropped.
+	Link time.Duration
 }
 
 // AnswerKind is what a resolver said of a subject. Endpoints that fail or disagree give no Answer, and are asked again.

@@ -14736,8 +14736,8 @@ func (z *Resolution) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Resolved) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -14764,6 +14764,7 @@ func (z *Resolved) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendUint64(o, z.ReadTo)
 	o = msgp.AppendString(o, z.Trouble)
+	o = msgp.AppendDuration(o, z.Link)
 	return
 }
 
@@ -14881,6 +14882,14 @@ func (z *Resolved) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Link, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Link")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14899,7 +14908,7 @@ func (z *Resolved) Msgsize() (s int) {
 	for za0001 := range z.Answers {
 		s += z.Answers[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Trouble)
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Trouble) + msgp.DurationSize
 	return
 }
 
@@ -20176,8 +20185,8 @@ func (z *Watched) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Watching) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = z.Epoch.MarshalMsg(o)
 	if err != nil {
@@ -20194,6 +20203,7 @@ func (z *Watching) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.Taken)
+	o = msgp.AppendDuration(o, z.Link)
 	return
 }
 
@@ -20263,6 +20273,14 @@ func (z *Watching) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Link, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Link")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20281,7 +20299,7 @@ func (z *Watching) Msgsize() (s int) {
 	for za0001 := range z.Watches {
 		s += z.Watches[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.DurationSize
 	return
 }
 

@@ -20,10 +20,10 @@ const (
 	ballotRest = 100 * time.Millisecond
 	// laggardWait is how long a dispute waits for a further endpoint to get its block.
 	laggardWait = 2 * time.Second
-	// A subject on which the endpoints differ is asked about again after disputeRest, which doubles. It is reported as unknown
-	// after disputesShown, so that it holds up nothing, and is left to the leader after maxDisputes.
-	disputeRest                = 100 * time.Millisecond
-	disputesShown, maxDisputes = 4, 10
+	// A subject on which the endpoints differ is asked about again after disputeRest, which doubles so many times.
+	// It is reported as unknown after disputesShown, so that it holds up nothing.
+	disputeRest, disputeDoublings = 100 * time.Millisecond, 7
+	disputesShown                 = 4
 )
 
 // manners has for each class how many ballots may be open, when a further endpoint is asked, and when one is given up.
@@ -208,8 +208,8 @@ func (x *watched) end(b *ballot, now time.Duration) {
 			w.class = background
 			disputed = append(disputed, wire.Answer{Subject: w.subject, Kind: wire.OwesUnknown, Detail: "the RPC endpoints differ on the resolver's answer"})
 		}
-		if w.disputes < disputesShown || w.disputes < maxDisputes && len(x.wants.resting) < maxWaiting {
-			x.wants.resting = append(x.wants.resting, restingWant{w, now + disputeRest<<(w.disputes-1)})
+		if w.disputes < disputesShown || len(x.wants.resting) < maxWaiting { // The slow round has the rest.
+			x.wants.resting = append(x.wants.resting, restingWant{w, now + disputeRest<<min(w.disputes-1, disputeDoublings)})
 		}
 	}
 	x.wants.putBack(unreached)

@@ -114,7 +114,7 @@ func newRig(t *testing.T, seed uint64) *rig {
 	return r
 }
 
-// restart gives the lease to another follower. The disputes that the last had shown are then left to the slow round.
+// restart gives the lease to another follower. The disputes that the last had shown are asked about again.
 func (r *rig) restart() {
 	r.watcher, r.calls, r.taken = watch.New(0, 1), nil, 0
 	for _, id := range slices.Sorted(maps.Keys(r.heard)) {

@@ -79,7 +79,7 @@ type Watcher struct {
 	shard, shards int
 	chainID       uint64
 	epoch         order.Epoch
-	stamp         time.Duration
+	link, stamp   time.Duration
 	watches       []*watched
 
 	view   View
@@ -130,13 +130,16 @@ func (w *Watcher) Idle() bool { return len(w.watches) == 0 }
 
 // Tell takes the leader's news.
 func (w *Watcher) Tell(m *wire.Watching) {
-	w.chainID, w.epoch, w.stamp = m.ChainID, m.Epoch, m.Stamp
-	w.taken, w.sent = m.Taken, max(w.sent, m.Taken)
+	sameLink := m.Link == w.link
+	if !sameLink {
+		w.sent = 0
+	}
+	w.chainID, w.epoch, w.link, w.stamp, w.taken = m.ChainID, m.Epoch, m.Link, m.Stamp, min(m.Taken, w.sent)
 	former := w.watches
 	w.watches = nil
 	for _, told := range m.Watches {
 		var x *watched
-		if i := slices.IndexFunc(former, func(x *watched) bool { return x.Name == told.Watch.Name && x.generation == told.Generation }); i >= 0 {
+		if i := slices.IndexFunc(former, func(x *watched) bool { return x.Name == told.Watch.Name && x.generation == told.Generation }); i >= 0 && sameLink {
 			x = former[i]
 			former = slices.Delete(former, i, i+1)
 		} else {
@@ -225,7 +228,7 @@ func (w *Watcher) having(block order.BlockRef) []endpoint.Witness {
 func (x *watched) report(at sight, answers []wire.Answer) {
 	w := x.watcher
 	w.unsent = append(w.unsent, &wire.Resolved{
-		ChainID: w.chainID, Epoch: w.epoch, Watch: x.Name, Generation: x.generation, Stamp: at.stamp, At: at.BlockRef, Answers: answers,
+		ChainID: w.chainID, Epoch: w.epoch, Link: w.link, Watch: x.Name, Generation: x.generation, Stamp: at.stamp, At: at.BlockRef, Answers: answers,
 		Next: x.progress.next, ReadTo: x.progress.readTo, Trouble: x.progress.trouble,
 	})
 }

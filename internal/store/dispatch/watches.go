@@ -30,7 +30,9 @@ const (
 // watchLink is what a chain's follower has been told of watches, and has reported.
 type watchLink struct {
 	epoch  order.Epoch
-	toldAt time.Duration
+	holder *session
+	// began is its wire.Watching.Link.
+	began, toldAt time.Duration
 	// hasNews means that it is to be told at once, and hasWatches that it was last told of some.
 	hasNews, hasWatches bool
 	// received is the Number of its last report, and applying are those of the reports that are on their way through the log.
@@ -110,9 +112,18 @@ func (l *Leader) trackWatches() {
 }
 
 // link returns the link with a chain's present follower.
-func (c *chainState) link() *watchLink {
-	if c.watchLink.epoch != c.state.Epoch {
-		c.watchLink = watchLink{epoch: c.state.Epoch, hasNews: true}
+func (l *Leader) link(c *chainState) *watchLink {
+	if k := &c.watchLink; k.epoch == c.state.Epoch && k.holder == c.holder {
+		return k
+	}
+	c.watchLink = watchLink{epoch: c.state.Epoch, holder: c.holder, began: max(l.now.Monotonic, c.watchLink.began+1), hasNews: true}
+	for _, w := range l.watches {
+		if w.chain != c {
+			continue
+		}
+		for s := range w.Unresolved { // The last follower may have been asking again, since its endpoints differed.
+			w.ask(wire.Due{Subject: s})
+		}
 	}
 	return &c.watchLink
 }
@@ -122,11 +133,11 @@ func (l *Leader) tellWatches(c *chainState) {
 	if len(l.watches) == 0 && !c.watchLink.hasWatches || c.holder == nil || c.granting || c.deferred {
 		return
 	}
-	k := c.link()
+	k := l.link(c)
 	if !k.hasNews && l.now.Monotonic < k.toldAt+watchingPeriod {
 		return
 	}
-	m := &wire.Watching{ChainID: c.state.ID, Epoch: k.epoch, Stamp: l.now.Monotonic, Taken: k.taken()}
+	m := &wire.Watching{ChainID: c.state.ID, Epoch: k.epoch, Stamp: l.now.Monotonic, Taken: k.taken(), Link: k.began}
 	k.hasNews, k.toldAt = false, l.now.Monotonic
 	for _, w := range l.watches {
 		if w.chain == c {
@@ -143,10 +154,10 @@ func (l *Leader) tellWatches(c *chainState) {
 // resolved takes a follower's report.
 func (l *Leader) resolved(s *session, report *wire.Resolved) {
 	c := l.chain(report.ChainID)
-	if c == nil || c.holder != s || c.state.Epoch != report.Epoch {
+	if c == nil || c.holder != s || c.state.Epoch != report.Epoch || l.link(c).began != report.Link {
 		return
 	}
-	k, w := c.link(), l.watch(report.Watch)
+	k, w := l.link(c), l.watch(report.Watch)
 	k.received, k.hasNews = report.Number, true
 	if w == nil || w.generation != report.Generation || l.ledger.TakesAnswers(report) != w.Watch {
 		return
@@ -171,7 +182,7 @@ func (l *Leader) resolved(s *session, report *wire.Resolved) {
 	w.savedAt, k.applying = l.now.Monotonic, append(k.applying, report.Number)
 	l.proposeRequest(ledger.Op{Resolved: saved}, func(ledger.Outcome) {
 		l.proposals.claims.Release(claims)
-		if k.epoch == saved.Epoch {
+		if k.began == report.Link {
 			k.applying, k.hasNews = k.applying[1:], true
 		}
 		l.answersApplied(w, saved.Answers)

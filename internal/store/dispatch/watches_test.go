@@ -64,7 +64,7 @@ func (s *watchedShard) wait(d time.Duration) (due []wire.Due) {
 func (s *watchedShard) resolveAt(at order.BlockRef, answers ...wire.Answer) {
 	s.reports++
 	s.Receive(s.executor, &wire.Message{Resolved: &wire.Resolved{
-		ChainID: 1, Epoch: s.told.Epoch, Number: s.reports, Watch: stops.Name, Generation: s.told.Watches[0].Generation, Stamp: s.told.Stamp, At: at, Answers: answers,
+		ChainID: 1, Epoch: s.told.Epoch, Link: s.told.Link, Number: s.reports, Watch: stops.Name, Generation: s.told.Watches[0].Generation, Stamp: s.told.Stamp, At: at, Answers: answers,
 	}}, s.now)
 }
 
@@ -274,5 +274,19 @@ func TestASubjectShowsItsRunsFromBeforeItsWatchWasRemoved(t *testing.T) {
 	s.wait(100 * time.Millisecond)
 	if runs := s.answer(t, wire.Request{Subjects: &wire.WatchQuery{Name: stops.Name, Subject: trader}}).Page(); len(runs) != 1 || runs[0].State != order.Failed {
 		t.Errorf("its runs are %+v", runs)
+	}
+}
+
+// The follower's epoch outlasts an election. The reports before this one may have been lost with the last leader.
+func TestAReportForAnotherLeaderMovesNoCursor(t *testing.T) {
+	s := newWatchedShard(t)
+	for i, link := range []time.Duration{s.told.Link + 1, s.told.Link} {
+		s.Receive(s.executor, &wire.Message{Resolved: &wire.Resolved{
+			ChainID: 1, Epoch: s.told.Epoch, Link: link, Number: 1, Watch: stops.Name, Generation: s.told.Watches[0].Generation,
+			At: s.ledger.Chain(1).Cursor, Answers: []wire.Answer{stopOn("a")}, Next: 1,
+		}}, s.now)
+		if s.wait(time.Second); s.told.Watches[0].Next != uint64(i) || s.told.Taken != uint64(i) {
+			t.Fatalf("after report %d the follower is told %+v", i, s.told)
+		}
 	}
 }

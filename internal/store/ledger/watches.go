@@ -74,6 +74,11 @@ func (w *Watch) FirstBad() order.Subject {
 	return s
 }
 
+// Unresolved visits the subjects in that state.
+func (w *Watch) Unresolved(yield func(order.Subject) bool) {
+	w.bad.Scan(func(s order.Subject) bool { return w.Subject(s).State != order.Unresolved || yield(s) })
+}
+
 func (ws *watches) named(name string) *Watch {
 	w, _ := ws.byName.Get(name)
 	return w
