@@ -157,45 +157,15 @@ func TestASubjectGetsItsWholeGasOrIsNotReached(t *testing.T) {
 	}
 }
 
-type abiFeed struct {
-	Source string
-	ID     string `abi:"id"`
-}
-
-type abiCondition struct {
-	To       common.Address
-	Data     []byte
-	Word     uint16
-	Op       uint8
-	Signed   bool
-	Value    *big.Int
-	ViewGas  uint32
-	Enforced bool
-	Append   abiFeed
-}
-
-type abiOrder struct {
-	To                   common.Address
-	Data                 []byte
-	Value                *big.Int
-	GasLimit             uint64
-	MaxFee               *big.Int
-	Priority             uint8
-	Trigger              abiCondition
-	Preconditions        []abiCondition
-	NotBefore, ExpiresAt uint64
-	Append               abiFeed
-}
-
 // encoded is an answer with every field, as go-ethereum encodes it from the compiler's description of Watch.sol.
-func encoded(change func(*abiOrder)) resolver.Reply {
-	o := abiOrder{
-		To: common.Address{1}, Data: []byte{2}, Value: big.NewInt(3), GasLimit: 4, MaxFee: big.NewInt(5), Priority: 2, NotBefore: 6, ExpiresAt: 7, Append: abiFeed{"a", "b"},
-		Trigger:       abiCondition{common.Address{8}, []byte{9}, 10, 3, true, big.NewInt(11), 12, false, abiFeed{"c", "d"}},
-		Preconditions: []abiCondition{{Op: 1, Signed: true, Value: big.NewInt(13)}, {Op: 6, Value: big.NewInt(14), Data: make([]byte, 32)}},
+func encoded(change func(*stops.Order)) resolver.Reply {
+	o := stops.Order{
+		To: common.Address{1}, Data: []byte{2}, Value: big.NewInt(3), GasLimit: 4, MaxFee: big.NewInt(5), Priority: 2, NotBefore: 6, ExpiresAt: 7, Append: stops.Feed{Source: "a", ID: "b"},
+		Trigger:       stops.Condition{To: common.Address{8}, Data: []byte{9}, Word: 10, Op: 3, Signed: true, Value: big.NewInt(11), ViewGas: 12, Append: stops.Feed{Source: "c", ID: "d"}},
+		Preconditions: []stops.Condition{{Op: 1, Signed: true, Value: big.NewInt(13)}, {Op: 6, Value: big.NewInt(14), Data: make([]byte, 32)}},
 	}
 	change(&o)
-	return resolver.Reply{Outcome: resolver.Returned, Data: string(must.Get(stops.ResolverABI.Methods["resolve"].Outputs.Pack(true, big.NewInt(15), o)))}
+	return resolver.Reply{Outcome: resolver.Returned, Data: string(stops.Answer(true, 15, o))}
 }
 
 func TestEveryFieldIsDecoded(t *testing.T) {
@@ -209,24 +179,24 @@ func TestEveryFieldIsDecoded(t *testing.T) {
 		},
 		Preconditions: []order.Condition{{Op: order.Eq, Value: n(13)}, {Op: order.Gte, Value: n(14), Probe: order.Probe{Data: make([]byte, 32)}}},
 	}}
-	if got := must.Get(encoded(func(*abiOrder) {}).Answer()); !reflect.DeepEqual(got, want) {
+	if got := must.Get(encoded(func(*stops.Order) {}).Answer()); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got.Spec, want.Spec)
 	}
 }
 
 func TestNonsenseIsRefusedWithItsCause(t *testing.T) {
-	for want, change := range map[string]func(*abiOrder){
-		"order.trigger has a call and no op":      func(o *abiOrder) { o.Trigger.Op = 0 },
-		"order.trigger has the number 7":          func(o *abiOrder) { o.Trigger.Op = 7 },
-		"order.preconditions has one with no op":  func(o *abiOrder) { o.Preconditions[1].Op = 0 },
-		"order.priority has the number 3":         func(o *abiOrder) { o.Priority = 3 },
-		"order.expiresAt has the number 18000000": func(o *abiOrder) { o.ExpiresAt = 1_800_000_000_000 },
+	for want, change := range map[string]func(*stops.Order){
+		"order.trigger has a call and no op":      func(o *stops.Order) { o.Trigger.Op = 0 },
+		"order.trigger has the number 7":          func(o *stops.Order) { o.Trigger.Op = 7 },
+		"order.preconditions has one with no op":  func(o *stops.Order) { o.Preconditions[1].Op = 0 },
+		"order.priority has the number 3":         func(o *stops.Order) { o.Priority = 3 },
+		"order.expiresAt has the number 18000000": func(o *stops.Order) { o.ExpiresAt = 1_800_000_000_000 },
 	} {
 		if _, err := encoded(change).Answer(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
-	whole := encoded(func(*abiOrder) {}).Data
+	whole := encoded(func(*stops.Order) {}).Data
 	for size := range len(whole) + 64 {
 		if _, err := (resolver.Reply{Outcome: resolver.Returned, Data: (whole + string(make([]byte, 64)))[:size]}).Answer(); (err == nil) != (size == len(whole)) {
 			t.Fatalf("%d of %d bytes gave %v", size, len(whole), err)
@@ -236,7 +206,7 @@ func TestNonsenseIsRefusedWithItsCause(t *testing.T) {
 
 // Whatever is accepted is exactly what a compiler would have written.
 func FuzzAnswer(f *testing.F) {
-	whole := []byte(encoded(func(*abiOrder) {}).Data)
+	whole := []byte(encoded(func(*stops.Order) {}).Data)
 	for i := range whole {
 		if i%32 == 0 || i%32 > 29 {
 			f.Add(slices.Concat(whole[:i], []byte{whole[i] ^ 0x20}, whole[i+1:]))

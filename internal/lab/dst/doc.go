@@ -17,6 +17,8 @@
 // and the checker reads every carrier's bytes (seats_test.go, members_test.go).
 // TestShardedSeeds and TestGuardedShardedSeeds tell the first of two shards, with up to 16 keys (shards_test.go).
 //
+// TestWatchedSeeds and TestGuardedWatchedSeeds add a venue with stops on chain, and a watch of it (watches_test.go).
+//
 // TestEveryWaitEnds ties orders to each other on a chain whose finality is slow, and judges their waits (waits_test.go). It takes a twentieth of -seeds.
 //
 // -seeds sets the number for the first. The second takes a tenth of it, the third a hundredth for each fault, and the fourth a twentieth.

@@ -145,6 +145,8 @@ func (e *executor) fromLeader(m *wire.Message) {
 			f.announced = true
 			f.nudge()
 		}
+	case m.Watching != nil:
+		e.watching(m.Watching)
 	case m.Look != nil:
 		e.look(m.Look)
 	case m.Sift != nil:

@@ -101,7 +101,7 @@ func (w *world) replayAndRecover() {
 	cancel := func(then func(*wire.Reply)) {
 		var cancels wire.Request
 		for _, r := range k.records {
-			if r.cancelling && !r.isTopUp() {
+			if r.cancelling && r.isClients() {
 				cancels.Cancel = append(cancels.Cancel, r.key)
 			}
 		}
@@ -168,7 +168,7 @@ func (k *checker) replayed() (specs []*order.Spec) {
 		first := len(specs)
 		for i, spec := range r.sent {
 			refused := slices.ContainsFunc(r.abandoned, spec.Equal) && !slices.ContainsFunc(r.saved, spec.Equal)
-			if !r.isSuccessor() && !r.isTopUp() && !slices.Contains(r.sent[:i], spec) && !refused {
+			if !r.isSuccessor() && r.isClients() && !slices.Contains(r.sent[:i], spec) && !refused {
 				specs = append(specs, spec)
 			}
 		}

@@ -120,6 +120,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		return
 	}
 	k.auditTreasury(r, old)
+	k.auditRun(r, old)
 	k.auditTerms(r, old)
 	k.auditSumOfTries(r, old)
 	k.auditLeftGuard(old, o)

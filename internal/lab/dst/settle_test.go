@@ -153,7 +153,7 @@ func (w *world) operate() {
 		}
 	}
 	for _, r := range w.checker.records {
-		if o := r.order(); o != nil && !o.Ended() && !o.IsCarrier() && w.restsOn(o) {
+		if o := r.order(); o != nil && !o.Ended() && !o.IsCarrier() && !order.IsRunKey(r.key) && w.restsOn(o) {
 			w.cancel(r.key)
 		}
 	}
@@ -228,7 +228,7 @@ func (k *checker) countEffects() (executed map[string]int, ofEqualCalls map[stri
 			for _, r := range b.receipts {
 				for _, call := range r.effects() {
 					if k.equalCalls[stem(call.Data)] {
-						signed := k.signedFor(c.original(r.transaction).hash)
+						signed := k.madeFor(c, r, call)
 						ofEqualCalls[signed.Key] = append(ofEqualCalls[signed.Key], signed)
 					} else {
 						executed[stem(call.Data)]++
@@ -269,6 +269,9 @@ func (k *checker) auditEffects() {
 		}
 		require(len(effects) <= min(1+undone, tries), "%s has %d effects", r.key, len(effects))
 		if r.auditRevisions(effects, undone > 0); undone > 0 {
+			continue
+		}
+		if isLostRun := order.IsRunKey(r.key) && r.order() == nil; isLostRun { // No client submits it again. auditTrades counts its effect.
 			continue
 		}
 		r.auditOutcome(line[len(line)-1].order(), effects)

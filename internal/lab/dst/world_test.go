@@ -67,7 +67,9 @@ type universe struct {
 	chains     []*modelChain
 	signatures []*signature
 	coroutines []func()
-	counts     map[string]int
+	// venue is nil in a run without a watch.
+	venue  *venue
+	counts map[string]int
 	// labels counts the calls that have been made up.
 	labels int
 

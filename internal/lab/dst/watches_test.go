@@ -1,0 +1,353 @@
+package dst
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts/resolver"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A watch's runs are orders, so every rule holds for them. These are added:
+//
+//   - No version of a subject trades twice.
+//   - A run has only terms that the resolver gave, and is signed only if it gave them lately.
+//   - Once faults end, each subject that the chain shows as open is soon armed on its present terms, or shown with a true reason.
+//     The slow round takes an hour here, so it mends nothing, unless a story says otherwise.
+
+// isClients is false for the keys that Kestrel submits by itself.
+func (r *record) isClients() bool { return !r.isTopUp() && !order.IsRunKey(r.key) }
+
+// auditRun makes the watch a run's client.
+func (k *checker) auditRun(r *record, old *order.Order) {
+	v, o := k.w.venue, r.order()
+	if v == nil || !order.IsRunKey(r.key) {
+		return
+	}
+	_, subject := order.RunOf(r.key)
+	gave := func(b *block) bool {
+		return slices.ContainsFunc([]common.Address{{1}, {2}}, func(by common.Address) bool { return v.owedAt(b, stopID(subject), by).isIn(o.Spec) })
+	}
+	if o.Adoption != nil {
+		return
+	}
+	for number := o.Spec.MinBlock - min(o.Spec.MinBlock, v.chain.finality); o.Failure != nil && o.Failure.Reason == order.Cancelled && number <= v.chain.head.Number+v.chain.finality; number++ {
+		r.cancelling = r.cancelling || slices.ContainsFunc(v.chain.atHeight[number], func(b *block) bool {
+			now := v.owedAt(b, stopID(subject), common.Address{})
+			name := tradeName(now.id, now.version)
+			return !bytes.Contains(o.Spec.Call.Data, []byte(name)) || v.tradesBy(b)[name] > 0
+		})
+	}
+	if !slices.ContainsFunc(r.sent, o.Spec.Equal) {
+		require(slices.ContainsFunc(v.chain.atHeight[o.Spec.MinBlock], gave), "%s has terms that the resolver did not give at block %d", r.key, o.Spec.MinBlock)
+		k.submitting(o.Spec)
+		k.w.counts["runs and their revisions"]++
+		k.equalCalls[stem(o.Spec.Call.Data)] = true // The next run of its version makes the same call.
+	}
+	if r.unreplayed = r.unreplayed && o.Spec.Equal(old.Spec); !o.HasSlot() || old.HasSlot() || o.SignedIn == 0 || old.TryIn(o.Slot()) >= 0 {
+		return
+	}
+	// The answer's block may itself be max_head_age old, and the check follows it. A halted or idle chain's head is never too old.
+	since := k.w.now - 2*v.chain.MaxHeadAge - k.w.tuning.MaxCheckAge - time.Second
+	recent := gave(v.chain.head)
+	for _, b := range v.chain.blocks {
+		recent = recent || b.parent != nil && b.minedAt >= since && (gave(b) || gave(b.parent))
+	}
+	require(recent || !k.w.healed, "%s is signed on terms that the resolver has long stopped giving", r.key)
+}
+
+// madeFor returns the spec for which a transaction made a call that several keys make.
+func (k *checker) madeFor(c *modelChain, mined *receipt, call order.Call) *order.Spec {
+	if mined.call.To != guard {
+		return k.signedFor(c.original(mined.transaction).hash)
+	}
+	for _, r := range k.records {
+		for _, s := range r.seats {
+			if s.carrier.receiptIn(mined.block) == mined && s.ranIn(mined.block) && makes(s.spec, call) {
+				return s.spec
+			}
+		}
+	}
+	panic(violation(fmt.Sprintf("a carrier makes the call %q for no order", call.Data)))
+}
+
+func (v *venue) auditTrades() {
+	c := v.chain
+	for _, name := range slices.Sorted(maps.Keys(v.tradesBy(c.head))) {
+		require(v.tradesBy(c.head)[name] == 1 || c.finalReorged(), "%strades twice", name)
+	}
+}
+
+// unarmed describes a subject that is neither armed on its present terms nor shown with a true reason, or returns "".
+func (w *world) unarmed() string {
+	v, leader := w.venue, w.leader()
+	if leader == nil || leader.running.ledger.Watch(v.definition.Name) == nil {
+		return "the watch itself"
+	}
+	saved, head := leader.running.ledger.Watch(v.definition.Name), v.chain.head
+	for _, id := range slices.Sorted(maps.Keys(v.bookAt(head))) {
+		o, subject := v.owedAt(head, id, v.definition.Resolver), subjectOf(id)
+		if o.trades == 0 || !v.definition.Owns(subject, w.shard, len(w.shards)) {
+			continue
+		}
+		var state order.SubjectState
+		if record := saved.Subject(subject); record != nil {
+			state = record.State
+		}
+		runs := slices.DeleteFunc(slices.Clone(w.checker.records), func(r *record) bool {
+			return !strings.HasPrefix(r.key, order.RunPrefix(v.definition.Name, subject)) || r.order() == nil
+		})
+		armed := slices.ContainsFunc(runs, func(r *record) bool { return !r.order().Ended() && o.isIn(r.order().Spec) })
+		failed := slices.ContainsFunc(runs, func(r *record) bool { return r.order().State == order.Failed })
+		if ![order.SubjectStates]bool{
+			order.Armed:      armed && (o.trigger() != nil && !head.market.satisfies(o.trigger()) || v.tradesBy(head)[tradeName(id, o.version)] > 0),
+			order.Traded:     v.tradesBy(head)[tradeName(id, o.version)] > 0 || v.chain.finalReorged(),
+			order.Unresolved: o.flaw != nil,
+			order.Cooling:    failed || len(runs) >= 8,
+			order.Crowded:    leader.running.ledger.LiveRuns(v.definition.Name) >= v.definition.MaxRuns,
+		}[state] {
+			return sprintSubject(id, state, o, runs)
+		}
+	}
+	return ""
+}
+
+// define has the operator see to it that a shard has the definition, as after a restore.
+func (w *world) define() {
+	leader, to := w.leader(), w.venue.definition
+	if leader == nil {
+		return
+	}
+	if saved := leader.running.ledger.Watch(to.Name); saved == nil || !saved.Watch.Equal(to) {
+		w.try(wire.Request{Watch: &wire.WatchChange{Name: to.Name, To: to, Replaces: saved != nil}}, func(*wire.Reply) {})
+	}
+}
+
+func (w *world) startWatch() *venue {
+	v := w.addVenue()
+	for _, shard := range w.shards {
+		shard.checker.equalCalls = map[string]bool{}
+		shard.every(500*time.Millisecond, shard.define)
+	}
+	w.every(v.chain.BlockTime, v.auditTrades)
+	return v
+}
+
+// awaitArmed requires the third rule. Where a stop's trigger is true, being armed is not enough: it must have traded.
+func (w *world) awaitArmed(limit time.Duration) {
+	for _, shard := range w.shards {
+		for deadline := w.now + limit; shard.unarmed() != ""; w.run(250 * time.Millisecond) {
+			require(w.now < deadline, "%s after the last fault, %s is not armed:%s", limit, lazy(shard.unarmed), lazy(w.describe))
+			inEveryShard((*world).operate)(w)
+		}
+	}
+}
+
+// closeVenue has every trader cancel, so that each run must end.
+func (w *world) closeVenue() {
+	book := stopBook{}
+	for id, s := range w.venue.book() {
+		book[id] = stop{opening: s.opening, edits: s.edits + 1}
+	}
+	w.venue.put(book)
+}
+
+var resolverFlaws = []*resolver.Reply{{Outcome: resolver.Reverted}, {Outcome: resolver.OutOfGas}, {Outcome: resolver.Returned}, {Outcome: resolver.Returned, Data: "nonsense"}}
+
+// tradeOnChain is one thing that a venue's trader does.
+func (w *world) tradeOnChain() {
+	v := w.venue
+	id := w.rand.Uint64N(12)
+	s, near := v.book()[id], v.chain.price-w.rand.Int64N(6)+1
+	switch isOpen := v.owedAt(v.chain.head, id, v.definition.Resolver).trades > 0; {
+	case !isOpen || w.chance(0.1):
+		// An opening that a reorg has undone may have been signed for, so none is numbered twice.
+		w.labels++
+		s = stop{opening: w.labels, trades: pick(w, 1, 1, 3), below: near, dueAtOnce: w.chance(0.2), oblivious: w.chance(0.15)}
+	case w.chance(0.3):
+		s.trades = 0
+	case w.chance(0.2):
+		s.flaw = pick(w, resolverFlaws...)
+	default:
+		s.edits, s.below, s.flaw = s.edits+1, near, nil
+	}
+	v.set(id, s)
+}
+
+var watchFaults = []fault{
+	{"reorged traders", 8, func(w *world) { w.venue.undo(1+w.rand.Uint64N(finalityBlocks), w.chance(0.5)) }},
+	{"false logs", 4, func(w *world) {
+		// Only one of several may drop them, and the cursor must be able to ask for two.
+		if c := w.venue.chain; len(c.nodes) > 1 && c.MinEndpoints == 0 {
+			w.venue.faults[c.nodes[0]] = logFaults{drops: w.chance(0.6), invents: w.chance(0.6)}
+		}
+	}},
+	{"short ranges of logs", 2, func(w *world) {
+		n := w.venue.chain.anyNode()
+		faults := w.venue.faults[n]
+		faults.span = 1 + w.rand.Uint64N(4)
+		w.venue.faults[n] = faults
+	}},
+	{"paused follower", 4, func(w *world) {
+		for _, e := range w.executors {
+			if e.process != nil && e.running.followers[0] != nil {
+				e.pause(w.outage())
+			}
+		}
+	}},
+	{"changed resolver", 1, func(w *world) {
+		changed := *w.venue.definition
+		changed.Resolver[0] = 3 - changed.Resolver[0]
+		w.venue.definition = &changed
+	}},
+	{"flood of dust", 1, func(w *world) {
+		book := maps.Clone(w.venue.book())
+		for id := range uint64(150) {
+			book[100+id] = stop{trades: 1, below: -100}
+		}
+		w.venue.put(book)
+	}},
+}
+
+// watchedStorm is a storm in which a watch runs beside the clients. An endpoint's faults with logs outlast it.
+func (w *world) watchedStorm(shards int) {
+	w.keys = shards
+	w.drawWorld()
+	if w.tuning.MaxQueued = 1000; shards > 1 {
+		w.divide()
+	}
+	inEveryShard((*world).found)(w)
+	v := w.startWatch()
+	deck, end := w.drawFaults(), w.paced(4*time.Second, 8*time.Second, 16*time.Second)
+	for _, f := range watchFaults {
+		deck = append(deck, slices.Repeat([]fault{f}, f.weight*w.rand.IntN(3))...)
+	}
+	for _, shard := range w.shards {
+		shard.planWeather(deck, end)
+	}
+	for gap := end / pick[time.Duration](w, 20, 60); w.now < end; w.run(w.upTo(2 * gap)) {
+		w.tradeOnChain()
+	}
+	inEveryShard((*world).heal)(w)
+	w.run(v.chain.BlockTime)
+	w.awaitArmed(recoveryLimit + w.reopenedDelay() + w.drainTime())
+	w.counts["trades of watches"] += len(v.tradesBy(v.chain.head))
+	w.closeVenue()
+	w.settle()
+	v.auditTrades()
+}
+
+func TestWatchedSeeds(t *testing.T) {
+	sweep(t, *seedCount/8, func(w *world) { w.watchedStorm(pick(w, 1, 1, 1, 2)) }).logCounts(t)
+}
+
+func TestGuardedWatchedSeeds(t *testing.T) {
+	sweep(t, *seedCount/8, withGuard(func(w *world) { w.watchedStorm(pick(w, 1, 1, 1, 2)) })).logCounts(t)
+}
+
+func sprintSubject(id uint64, state order.SubjectState, o owed, runs []*record) string {
+	text := fmt.Sprintf("stop %d, which is shown as %q and is owed %+v,", id, state, o)
+	for _, r := range runs {
+		text += fmt.Sprintf("\n%s is %s %v: %q", r.key, r.order().State, r.order().Failure, r.order().Spec.Call.Data)
+	}
+	return text
+}
+
+// watchedScenario has two nodes and a watch, once plain and once guarded.
+func watchedScenario(t *testing.T, script func(w *world, v *venue)) {
+	t.Helper()
+	t.Parallel()
+	for name, reshape := range map[string]func(*world){"plain": func(*world) {}, "guarded": guarded} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.addNode()
+				v := w.startWatch()
+				w.awaitArmed(5 * time.Second)
+				script(w, v)
+				w.closeVenue()
+			}, reshape)
+		})
+	}
+}
+
+// putStop changes a stop, and waits for a block that has it.
+func (w *world) putStop(id uint64, s stop) {
+	w.venue.set(id, s)
+	w.run(w.venue.chain.BlockTime)
+}
+
+func TestAReorgedCancellationOrUpdateLeavesTheStopOnItsTerms(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		for id := range uint64(2) {
+			w.putStop(id, stop{opening: 1, trades: 1, below: -5})
+		}
+		w.run(3 * time.Second)
+		v.set(0, stop{opening: 1})
+		w.putStop(1, stop{opening: 1, edits: 1, trades: 1, below: -9})
+		w.awaitArmed(blockTime)
+		v.undo(finalityBlocks, true)
+		w.awaitArmed(time.Second)
+		v.chain.price = -5
+		w.await("both trades", func() bool { return len(v.tradesBy(v.chain.head)) == 2 })
+	})
+}
+
+func TestALoanIsLiquidatedInTurnsThoughNoTradeIsLogged(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		w.putStop(0, stop{opening: 1, trades: 3, dueAtOnce: true})
+		require(w.until(7*blockTime, func() bool { return len(v.tradesBy(v.chain.head)) == 3 }), "it has had the trades %v", v.tradesBy(v.chain.head))
+	})
+}
+
+func TestADisputedSubjectIsAskedAboutAgainByTheNextFollower(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		v.chain.nodes[0].tell(contractReverts)
+		w.putStop(0, stop{opening: 1, trades: 1, below: -5})
+		w.run(30 * time.Second)
+		require(strings.Contains(w.unarmed(), "unresolved"), "one endpoint's word has decided something: %s", w.unarmed())
+		w.restartExecutors()
+		v.chain.nodes[0].tell("")
+		w.awaitArmed(10 * time.Second)
+	})
+}
+
+func TestTheRulesOfWatchesCatchPlantedViolations(t *testing.T) {
+	for want, plant := range map[string]func(w *world, v *venue){
+		"trades twice": func(w *world, v *venue) {
+			w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true})
+			w.await("the trade", func() bool { return len(v.tradesBy(v.chain.head)) == 1 })
+			v.chain.meddle(0, owed{version: versionsPerOpening}.call())
+			w.run(time.Second)
+		},
+		"is not armed": func(w *world, v *venue) {
+			v.faults[v.chain.nodes[0]] = logFaults{drops: true}
+			w.putStop(0, stop{opening: 1, trades: 1, below: -5})
+			w.awaitArmed(10 * time.Second)
+		},
+		"terms that the resolver did not give": func(w *world, v *venue) {
+			v.chain.nodes[0].tell(wrongPrice)
+			w.putStop(0, stop{opening: 1, trades: 1, below: -5})
+			w.run(5 * time.Second)
+		},
+	} {
+		w := tracedWorld(*firstSeed)
+		failure := w.play(func() {
+			w.addChain(publicPool, blockTime, 1, true)
+			w.found()
+			v := w.startWatch()
+			w.awaitArmed(5 * time.Second)
+			plant(w, v)
+		})
+		if !strings.Contains(failure, want) {
+			t.Errorf("got %q, want %q", failure, want)
+		}
+	}
+}
