@@ -98,6 +98,27 @@ func TestAViewGivesAnyWordsAndSeesItsAppendedBytes(t *testing.T) {
 	})
 }
 
+func TestARehearsalComesFromItsRealSender(t *testing.T) {
+	onEveryClient(t, func(t *testing.T, n *witnessNode) {
+		guard := common.Address{7, 7}
+		queries := []chain.Query{simulation(whoIsRefused, 0, 5), simulation(whoIsRefused, 0, 6), simulation(proxiedWriter, 0, 0), viewOf(witness(whoCalls), nil, 0)}
+		for i := range queries {
+			queries[i].ViewGas, queries[i].Turn = 1_000_000, 1
+		}
+		queries[1].Guard, queries[2].Call.Data = guard, nil
+		got := n.Read(t.Context(), n.head, queries)
+		for i, caller := range []common.Address{testSigner, guard} {
+			want := slices.Concat(common.LeftPadBytes(caller[:], 32), common.LeftPadBytes(testSigner[:], 32), wordOf(5+i))
+			if got[i].Status != chain.Reverted || got[i].RevertData != string(want) {
+				t.Errorf("rehearsal %d gives %+v", i, got[i])
+			}
+		}
+		if got[2].Status != chain.Answered || common.BytesToAddress(got[3].Data) != contracts.LensAddress {
+			t.Errorf("a rehearsal that writes, and a view beside it, give %+v", got[2:])
+		}
+	})
+}
+
 func TestAThousandViewsShareOneCall(t *testing.T) {
 	const views = 2500
 	var calls atomic.Int64

@@ -75,6 +75,7 @@ var witnesses = []string{
 	`BASEFEE ISZERO @work JUMPI 200 200 MUL 40 MUL GAS LT @skip JUMPI work: 1 BALANCE 200 200 MUL MLOAD skip: ; is gated, unless there is no base fee`,
 	`CALLDATASIZE @inner JUMPI 0 0 1 0 ADDRESS GAS DELEGATECALL @yes JUMPI 0 0 REVERT inner: 1 0 SSTORE yes: ; writes, as from behind a proxy`,
 	`0 CALLDATALOAD TIMESTAMP LT @yes JUMPI 0 0 REVERT yes: ; reverts from the time that it is given`,
+	`CALLER 0 MSTORE ORIGIN 32 MSTORE CALLVALUE 64 MSTORE 96 0 REVERT`,
 }
 
 const (
@@ -101,6 +102,7 @@ const (
 	gatedIfBaseFee
 	proxiedWriter
 	expiring
+	whoIsRefused
 )
 
 func witness(i int) common.Address { return crypto.CreateAddress(testSigner, uint64(i)) }

@@ -115,4 +115,6 @@ without "a lost history's payments" store/dispatch/topups.go 'lost != nil && los
 without "a signer's wait for the earlier payments" signer/cap.go 'first >= 0 &&' 'false &&'
 without "waiting for a top-up to show in the balance" store/dispatch/topups.go '< order.Included || o.uncredited()' '< order.Included'
 without "keeping clients off the treasury" store/schedule/named.go 'if ln.Treasury {' 'if false {'
+without "a second endpoint's word on a sift's pass" executor/follow/sift.go 'if !ask.OfQueue {' 'if false {'
+without "checks of blocked stops" store/blocked/checks.go 'if pace.Now < b.checkAt ||' 'if true ||'
 exit "$unnoticed"

@@ -36,6 +36,7 @@ type Book struct {
 
 	causes     map[causeKey]*cause
 	causeRound ring[*cause]
+	functions  map[function]*signings
 	// waking are the stops that are to join the queue.
 	waking []*stop
 	// numbered counts the probes that there have been.
@@ -49,7 +50,7 @@ type Book struct {
 func New() *Book {
 	b := &Book{
 		stops: map[order.ID]*stop{}, ofTag: map[order.TagHash]int{}, probes: map[common.Hash]*probe{}, causes: map[causeKey]*cause{},
-		ranked: newTree((*probe).outranks), gates: newTree(gate.before), hopeful: &pile{},
+		functions: map[function]*signings{}, ranked: newTree((*probe).outranks), gates: newTree(gate.before), hopeful: &pile{},
 	}
 	for class := range b.loose {
 		b.loose[class] = b.newPile(nil, nil, class)
@@ -99,7 +100,9 @@ func (b *Book) Len() int { return len(b.stops) }
 // Changed takes one change of an order. old may be nil.
 func (b *Book) Changed(old, o *order.Order) {
 	if len(b.causes) > 0 && old != nil && o.HasSlot() && !old.HasSlot() {
-		b.signed(o)
+		if f := b.functions[functionOf(o.Spec)]; f != nil {
+			f.lastAt = o.Newest().At
+		}
 	}
 	if s := b.stopOf(old); s != nil {
 		if o.Blocked() && o.Spec == old.Spec {
@@ -110,6 +113,13 @@ func (b *Book) Changed(old, o *order.Order) {
 	}
 	if o.Blocked() {
 		b.add(o, old.Woken())
+	}
+}
+
+// Inherit takes an order as an earlier leader may have left it. It may come after its changes.
+func (b *Book) Inherit(o *order.Order) {
+	if o.Blocked() && b.stops[o.ID] == nil {
+		b.add(o, false)
 	}
 }
 

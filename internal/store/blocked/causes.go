@@ -46,6 +46,12 @@ type function struct {
 	selector [4]byte
 }
 
+// signings is shared by a function's causes. lastAt is when an order that calls it was last signed, or zero.
+type signings struct {
+	causes int
+	lastAt order.Time
+}
+
 func functionOf(spec *order.Spec) function {
 	f := function{to: spec.Call.To}
 	copy(f.selector[:], spec.Call.Data)
@@ -62,11 +68,10 @@ func causeOf(spec *order.Spec, failure *order.Failure, standing standing) causeK
 // cause holds the stops that fail alike, oldest first.
 type cause struct {
 	causeKey
-	stops  *btree.BTreeG[*stop]
-	seat   seat
-	latest order.Failure
-	// signedAt is when an order that calls its function was last signed, or zero.
-	signedAt order.Time
+	stops    *btree.BTreeG[*stop]
+	seat     seat
+	latest   order.Failure
+	signings *signings
 	// checked is where its round of checks has come to, or nil between two. The next may begin at roundAt.
 	checked *stop
 	roundAt time.Duration
@@ -87,7 +92,9 @@ func (b *Book) blame(s *stop, key causeKey, failure *order.Failure, since order.
 	if s.cause == nil || s.cause.causeKey != key {
 		b.acquit(s)
 		if b.causes[key] == nil {
-			c := &cause{causeKey: key, stops: newTree((*stop).older)}
+			c := &cause{causeKey: key, stops: newTree((*stop).older), signings: cmp.Or(b.functions[key.function], &signings{})}
+			c.signings.causes++
+			b.functions[key.function] = c.signings
 			b.causes[key], c.seat = c, b.causeRound.add(c, false)
 		}
 		s.cause, s.since = b.causes[key], since
@@ -104,14 +111,8 @@ func (b *Book) acquit(s *stop) {
 	if c.stops.Delete(s); c.stops.Len() == 0 {
 		b.causeRound.remove(c.seat)
 		delete(b.causes, c.causeKey)
-	}
-}
-
-func (b *Book) signed(o *order.Order) {
-	called := functionOf(o.Spec)
-	for c := range b.causeRound.all {
-		if c.function == called {
-			c.signedAt = o.Newest().At
+		if c.signings.causes--; c.signings.causes == 0 {
+			delete(b.functions, c.function)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -36,11 +37,19 @@ type askedSift struct {
 	take   func(*wire.Sifted)
 }
 
+// inheritBlocked looks at a few orders, so that a large book does not delay a term's start.
 func (l *Leader) inheritBlocked() {
-	for _, o := range l.ledger.Blocked() {
+	const steps, done = 4096, math.MaxUint64
+	if l.nextToInherit == done {
+		return
+	}
+	l.nextToInherit = l.ledger.WalkUnsigned(max(l.nextToInherit, 1), steps, func(o *order.Order) {
 		if c := l.chain(o.Spec.ChainID); c != nil {
-			c.blocked().Changed(nil, o)
+			c.blocked().Inherit(o)
 		}
+	})
+	if uint64(l.nextToInherit) > l.ledger.Keys() {
+		l.nextToInherit = done
 	}
 }
 

@@ -125,8 +125,10 @@ type Leader struct {
 	quotas     quotas
 	witnessing witnessing
 	census     census
-	orphans    orphanSearch
-	copies     copies
+	// nextToInherit is the first order that may be blocked without its chain's knowing.
+	nextToInherit order.ID
+	orphans       orphanSearch
+	copies        copies
 	// rulesProposed counts the changes of a chain's rules that are on their way.
 	rulesProposed int
 	disputed      bool
@@ -192,7 +194,6 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.schedule.AwaitAnswers(l.answerWait)
 	l.trackLanes()
 	l.trackWatches()
-	l.inheritBlocked()
 	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) { l.restartNoted = true })
@@ -323,6 +324,7 @@ func (l *Leader) tick() {
 	l.reviewLeases()
 	l.reviewFollowing()
 	l.reviewQueues()
+	l.inheritBlocked()
 	l.endWaits()
 	l.forgetSilentNodes()
 	l.reviewUpgrades()

@@ -27,6 +27,3 @@ func (l *Ledger) wake(w *Wake) {
 		})
 	}
 }
-
-// Blocked returns the blocked stops, oldest first.
-func (l *Ledger) Blocked() []*order.Order { return l.residents((*order.Order).Blocked) }

@@ -31,7 +31,7 @@ func TestABlockedStopWaitsUntilItIsWoken(t *testing.T) {
 		if o := r.Order("stop"); o.State != order.Queued || o.MinBlock != r.Chain(1).Cursor.Number {
 			r.Fatalf("%+v", o)
 		}
-		if fail(); since == 0 || r.Order("stop").BlockedSince() != since || len(r.Blocked()) != 1 {
+		if fail(); since == 0 || r.Order("stop").BlockedSince() != since || !r.Order("stop").Blocked() {
 			r.Fatalf("it was blocked at %d, and is now %+v", since, r.Order("stop").LastCheck)
 		}
 		wake(0, true)
