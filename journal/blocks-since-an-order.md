@@ -44,7 +44,36 @@ These are `T1` at 200 orders a second on the small cluster, run in turn on three
 | Before | 51, 48, 66 ms | 168, 104, 214 ms |
 | After | 88, 112, 80 ms | 489, 1,007, 355 ms |
 
-So **the p99 of a new order with a precondition is now up to a block,** and the targets of `T1` and `T10` cannot be met by such orders. A cascade of resting stops pays nothing, and nor does the guard.
+So in version 7 **the p99 of a new order with a precondition was up to a block,** and the targets of `T1` and `T10` could not be met by such orders. A cascade of resting stops pays nothing, and nor does the guard.
+
+## Dating a block by its arrival
+
+That cost was rounding, not lag. So from version 8 a block is dated by when any endpoint first showed it, on three conditions. Otherwise its timestamp counts, as before.
+
+| Condition | Why |
+|---|---|
+| It was shown within the span that its timestamp and its place in that second allow, or 50 ms later. | A later sighting proves that every endpoint is late, as in bug 223's case. A trial had no 50 ms, and one run in three took 275 ms. My guess is that its blocks were made at the very end of their spans. |
+| Its date is no later than the end of that span. | The bound then holds whatever the executor's clock says. |
+| No endpoint, however wrong, has shown a higher block. | See below. A false head can so bring back the old wait, and no more. |
+
+**The bound.** A change from just before an order can be hidden for the quickest endpoint's delay, and never for longer than a block or a second, whichever is less. That takes a second endpoint that lacks the block too.
+Endpoints whose delay shows in the timestamps hide nothing, and cost their lag as before.
+
+**My first build brought bug 223 back,** and the simulation passed it. The tester's script traded 10 of 10 in two runs of four. Its change is in an extra block, which comes before `block_time` is up, and the order 200 ms later.
+Version 7's rounding had mostly covered for such a block. The wrong endpoint does show it, hence the third condition. The script then traded none in 15 runs.
+An early block that nobody shows is hidden for as long as it was early, as the last section says, and the rounding no longer helps with that.
+
+These are `T1` for 10 s, in turn on 32 quiet cores, with new seeds. Every audit was clean. The second row is that first build.
+
+| | p99, ms | p50 | Cores |
+|---|---|---|---|
+| By timestamp | 88, 320, 615, 634 | 16, 14, 14, 45 | 5.7, 4.7, 4.6, 4.4 |
+| By arrival | 27, 25, 30, 33 | 13, 13, 13, 13 | 4.6, 4.6, 4.5, 4.9 |
+
+The first second of each run had a p99 of 44 to 64 ms, and most others 21 to 26. An order that comes just as its block is on its way now naps for 5 ms at first, in place of 20. That was not timed by itself.
+
+The simulation's blocks all began on the second, where the two rules agree. Each seed now draws a phase. `arrival_test.go` tries three paces at three phases: the old rule fails six of its nine cases for waiting,
+and a rule that believes every sighting fails eight of the 27 for hiding a change.
 
 ## What is left
 

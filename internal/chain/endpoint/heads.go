@@ -36,6 +36,8 @@ type Header struct {
 type sighting struct {
 	chain.Head
 	seen time.Time
+	// shownAt is seen by the wall clock.
+	shownAt time.Time
 	// born is seen, or earlier if the block's timestamp shows that it was already old. A process
 	// that has just started or woken sees old blocks for the first time.
 	born time.Time
@@ -165,7 +167,7 @@ func (h *heads) sight(header Header, now, wall time.Time) sighting {
 		return h.recent[i]
 	}
 	age := wall.Sub(endOfSecond(block.Time)) // The timestamps of test nodes may run ahead.
-	s := sighting{Head: block, seen: now, born: now.Add(-max(age, 0)), proved: header.Hashes.Passed}
+	s := sighting{Head: block, seen: now, shownAt: wall.Round(0), born: now.Add(-max(age, 0)), proved: header.Hashes.Passed}
 	if len(h.recent) == rememberedHeads {
 		h.recent = slices.Delete(h.recent, 0, 1)
 	}

@@ -34,7 +34,7 @@ func (w *world) noopsSinceHealing(o *order.Order, counts func(order.Reason) bool
 		if try.Slot == o.Slot() && o.Failure != nil {
 			why = o.Failure.Reason
 		}
-		if try.Inclusion.Outcome == order.NoopMined && len(try.Attempts) > 0 && counts(why) && dated(try) > wallOrigin.Add(w.healedAt) {
+		if try.Inclusion.Outcome == order.NoopMined && len(try.Attempts) > 0 && counts(why) && dated(try) > w.wallAt(w.healedAt) {
 			n++
 		}
 	}

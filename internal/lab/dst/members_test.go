@@ -128,7 +128,7 @@ func (k *checker) auditCarried(r *record, old *order.Order, now order.Time) {
 	require(!old.Ended() && old.Failure == nil, "%s is carried after it was stopped", r.key)
 	require(len(r.cancelAnswers) == 0 || k.rollbacks > 0, "%s is carried after its cancellation", r.key)
 	require(!r.unreplayed, "%s is carried, though nobody has replayed it", r.key)
-	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(wallOrigin.Add(signed.proposed), spec.ExpiresAt), "%s is carried after its expiry", r.key)
+	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(k.w.wallAt(signed.proposed), spec.ExpiresAt), "%s is carried after its expiry", r.key)
 	require(k.w.maybePast(spec.NotBefore), "%s is carried before its time", r.key)
 	require(!isForbidden(spec) && isGuarded(spec.Call), "%s is carried against policy", r.key)
 	require(!spec.Once || len(o.Tries) == 0, "%s is to have one try, and gets another", r.key)

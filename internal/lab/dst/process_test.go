@@ -9,7 +9,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// wallOrigin is the true wall clock when a run begins.
+// wallOrigin is the second in which a run begins, by the true wall clock.
 const wallOrigin order.Time = 1_800_000_000_000_000
 
 type event struct {
@@ -67,7 +67,9 @@ func (w *world) until(limit time.Duration, done func() bool) bool {
 
 func (w *world) run(d time.Duration) { w.until(d, func() bool { return false }) }
 
-func (w *world) wall() order.Time { return wallOrigin.Add(w.now) }
+func (w *world) wall() order.Time { return w.wallAt(w.now) }
+
+func (w *world) wallAt(moment time.Duration) order.Time { return wallOrigin.Add(w.phase + moment) }
 
 // host is a machine. It outlives its processes.
 type host struct {

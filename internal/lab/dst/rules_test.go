@@ -235,7 +235,7 @@ func (k *checker) auditAttempt(r *record, old *order.Order, now order.Time) {
 	outbids := afterNoop && !slices.Contains([]order.Reason{order.Cancelled, order.Expired, order.Superseded, order.Fenced, order.DependencyFailed}, old.Failure.Reason)
 	require(!old.Ended() && (outbids || old.Failure == nil && !afterNoop), "%s gets a call after it was stopped", r.key)
 	require(len(r.cancelAnswers) == 0 || k.rollbacks > 0, "%s gets a call after its cancellation", r.key)
-	proposed := wallOrigin.Add(k.w.signatureAt(attempt.Signature[:]).proposed)
+	proposed := k.w.wallAt(k.w.signatureAt(attempt.Signature[:]).proposed)
 	require(spec.ExpiresAt == 0 || now <= spec.ExpiresAt && !k.w.surelyPast(proposed, spec.ExpiresAt), "%s is signed after its expiry", r.key)
 	require(spec.MaxFee.IsZero() || !fee.Gt(feeLeft(o)), "%s is signed above its max_fee", r.key)
 	require(!isForbidden(spec), "%s is signed against policy", r.key)

@@ -62,6 +62,8 @@ type universe struct {
 	agenda  agenda
 	planned uint64
 	trace   io.Writer
+	// phase is how far into a second the run begins, and so how much its blocks' timestamps round off.
+	phase time.Duration
 
 	shards     []*world
 	chains     []*modelChain
@@ -157,6 +159,7 @@ func newWorld(seed uint64) *world {
 		afterIncluded: seed%2 == 1, tuning: config.DefaultTuning(), partSizes: []int{1, 2, 3, follow.PartSize},
 		ambushes: map[step]func(*host){}, snapshots: map[string]disk{}, confirmations: finalityBlocks,
 	}
+	w.phase = time.Duration(rand.New(rand.NewPCG(seed, 1)).Int64N(1000)) * time.Millisecond
 	allow := policy.Allow{To: exchange, MaxValue: uint256.Int{params.Ether}}
 	w.policy = policy.Rules{Allow: []policy.Allow{allow}, Ceilings: order.Ceilings{Call: 50 * gwei, Noop: 100 * gwei}, MaxGas: params.MaxTxGas, Updates: updates}
 	w.signerPolicy = w.policy

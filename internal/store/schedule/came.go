@@ -15,6 +15,8 @@ const (
 	revisionsKept = time.Minute
 	// An order that has come too early for its lane waits for a share of its age, within bounds.
 	earlyNapShare, leastEarlyNap, mostEarlyNap = 4, 20 * time.Millisecond, 250 * time.Millisecond
+	// One that is younger than leastEarlyNap waits only for firstEarlyNap, since its block is mostly on its way.
+	firstEarlyNap = 5 * time.Millisecond
 )
 
 // revisions has the times of the latest, which the ledger does not keep.
@@ -104,6 +106,9 @@ func (s *Scheduler) awaitBlock(t *Ticket) {
 		known.heldFor, known.heldAt, known.anew = s.came(t), s.now.Monotonic, false
 		s.revisions.set(t.order.ID, known, s.now)
 	}
-	span := min(max((s.now.Monotonic-t.checkableSince)/earlyNapShare, leastEarlyNap), mostEarlyNap)
+	span := firstEarlyNap
+	if age := s.now.Monotonic - t.checkableSince; age >= leastEarlyNap {
+		span = min(max(age/earlyNapShare, leastEarlyNap), mostEarlyNap)
+	}
 	s.sleep(t, nap{reason: wire.ForBlock, until: s.now.Monotonic + span, keepsTurn: t.order.Spec.Exclusive})
 }
