@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/params"
@@ -16,26 +17,15 @@ import (
 // endlessGas is more than any chain gives a transaction.
 const endlessGas = 1 << 31
 
+// revertsLast is how long after an estimate has reverted others are expected to. It outlasts the pause before that order's next check.
+const revertsLast = time.Minute
+
 // queryAtAnyPrice is queryWithAnySurplus, but asks again without its price each simulation whose verdict that may have taken. A node
 // refuses one whose sender cannot pay, or whose price is under the block's base fee, and neither says anything of the call.
 // It gives one with no limit only the gas that the balance pays for, and a call whose inner call runs out of that reverts.
 func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
 	priced := func(q *chain.Query) bool { return q.Price != 0 }
-	asked, balances := slices.Clip(queries), map[common.Address]*chain.Answer{}
-	for _, q := range queries {
-		if _, listed := balances[q.From]; priced(q) && q.Gas == 0 && !listed {
-			if balances[q.From] = e.balances.get(at, q.From); balances[q.From] == nil {
-				balances[q.From], asked = new(chain.Answer), append(asked, &chain.Query{Kind: chain.Balance, From: q.From})
-			}
-		}
-	}
-	answers, err := c.queryWithAnySurplus(ctx, e, at, asked, canaries)
-	for i := len(queries); i < len(asked); i++ {
-		balances[asked[i].From] = &answers[i]
-		if c.isRationed(e) {
-			e.balances.put(at, asked[i].From, answers[i])
-		}
-	}
+	answers, balances, err := c.queryWithBalances(ctx, e, at, queries, canaries)
 	// Only a revert that may end an order is worth a round trip if the balance pays for as much as a transaction usually can have.
 	enough := params.MaxTxGas
 	if slices.Contains(canaries, passingCanary) {
@@ -53,7 +43,7 @@ func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockR
 		}
 	}
 	if len(free) == 0 {
-		return answers[:len(queries)], err
+		return answers, err
 	}
 	again, failure := c.query(ctx, e, at, free, canaries)
 	for k, i := range places {
@@ -70,11 +60,48 @@ func (c *Client) queryAtAnyPrice(ctx context.Context, e *remote, at order.BlockR
 			answers[i] = again[k]
 		}
 	}
-	if answers = answers[:len(queries)]; failure != nil || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown }) {
+	if failure != nil || !slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status == chain.Unknown }) {
 		err = failure
 	}
 	return answers, err
 }
+
+// queryWithBalances is queryWithAnySurplus, and gives the balance at the same block of each sender whose call without a limit has reverted.
+// Nothing else needs one. So they share the request only while reverts are to be expected, and otherwise follow the first.
+func (c *Client) queryWithBalances(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, map[common.Address]*chain.Answer, error) {
+	balances, reverts := map[common.Address]*chain.Answer{}, false
+	var reads []*chain.Query
+	for _, q := range queries {
+		if _, listed := balances[q.From]; getsBalancesGas(q) && !listed {
+			if balances[q.From] = e.balances.get(at, q.From); balances[q.From] == nil {
+				balances[q.From], reads = new(chain.Answer), append(reads, &chain.Query{Kind: chain.Balance, From: q.From})
+			}
+		}
+	}
+	asked := queries
+	if len(reads) > 0 && (slices.Contains(canaries, passingCanary) || e.balances.areWanted()) {
+		asked = slices.Concat(queries, reads)
+	}
+	answers, err := c.queryWithAnySurplus(ctx, e, at, asked, canaries)
+	for i, q := range queries {
+		reverts = reverts || getsBalancesGas(q) && answers[i].Status == chain.Reverted
+	}
+	found := answers[len(queries):]
+	if reverts {
+		if e.balances.want(); len(found) < len(reads) {
+			found, _ = c.query(ctx, e, at, reads, nil) // A failure is in the answers.
+		}
+	}
+	for i := range found {
+		if balances[reads[i].From] = &found[i]; c.isRationed(e) {
+			e.balances.put(at, reads[i].From, found[i])
+		}
+	}
+	return answers[:len(queries)], balances, err
+}
+
+// getsBalancesGas reports whether a node gives a simulation only the gas that its sender can pay for.
+func getsBalancesGas(q *chain.Query) bool { return q.Price != 0 && q.Gas == 0 }
 
 // paysFor reports whether a balance is known to cover a simulation's value, and so much gas at its price.
 func paysFor(balance *chain.Answer, q *chain.Query, gas uint64) bool {
@@ -87,6 +114,20 @@ func paysFor(balance *chain.Answer, q *chain.Query, gas uint64) bool {
 type keptBalances struct {
 	mu   sync.Mutex
 	kept map[balanceAt]chain.Answer
+	// Reverts are expected until wantedUntil.
+	wantedUntil time.Time
+}
+
+func (k *keptBalances) want() {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.wantedUntil = time.Now().Add(revertsLast)
+}
+
+func (k *keptBalances) areWanted() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return time.Now().Before(k.wantedUntil)
 }
 
 type balanceAt struct {

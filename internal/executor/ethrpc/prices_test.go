@@ -1,7 +1,9 @@
 package ethrpc
 
 import (
+	"bytes"
 	"math/big"
+	"sync/atomic"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -22,4 +24,30 @@ func TestAPoorSendersEstimateIsNoRevert(t *testing.T) {
 			t.Errorf("a call that reverts for its price gives %+v", a)
 		}
 	})
+}
+
+func TestABalanceIsReadOnlyOnceAnEstimateHasReverted(t *testing.T) {
+	n := newWitnessNode(t, startGeth(t))
+	var apart, beside atomic.Int32
+	n.resets.Store(new(func(body []byte) bool {
+		switch {
+		case !bytes.Contains(body, []byte("eth_getBalance")):
+		case bytes.Contains(body, []byte("eth_estimateGas")):
+			beside.Add(1)
+		default:
+			apart.Add(1)
+		}
+		return false
+	}))
+	for i, step := range []struct {
+		price         uint64
+		want          chain.Status
+		apart, beside int32
+	}{{1 << 30, chain.Answered, 0, 0}, {1 << 35, chain.Reverted, 1, 0}, {1 << 35, chain.Reverted, 1, 1}} {
+		estimate := simulation(thrifty, 0, 0)
+		estimate.Kind, estimate.Price = chain.Estimate, step.price
+		if a := n.Check(t.Context(), n.head, []chain.Query{estimate}, 0)[0]; a.Status != step.want || apart.Load() != step.apart || beside.Load() != step.beside {
+			t.Fatalf("step %d gives %+v, after %d reads apart and %d beside an estimate", i, a, apart.Load(), beside.Load())
+		}
+	}
 }
