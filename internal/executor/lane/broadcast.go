@@ -379,6 +379,7 @@ func (l *Lane) noteClass(s *openSlot, class chain.Class) {
 	if class == chain.Unanswered && s.Sent && s.Complaint == chain.Doubtful { // This is the refusal that was feared.
 		return
 	}
+	s.OnItsWay(l.head.Number)
 	s.Heard(class, l.now)
 	switch class {
 	case chain.Acknowledged, chain.Doubtful, chain.NonceLow, chain.SlotHeld:

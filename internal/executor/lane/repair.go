@@ -159,6 +159,7 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 		}
 		l.settleLapse(s)
 		l.noteTime(s)
+		s.OnItsWay(l.head.Number)
 		action := slot.Decide(&s.Slot, &l.line, &l.view)
 		switch c := (repairCase{openSlot: s, judged: s.Attempt}); {
 		case action.Verb == slot.Cancel && l.now < s.noopAt, action.Verb != slot.Cancel && l.now < s.restUntil:

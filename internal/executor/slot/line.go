@@ -55,6 +55,16 @@ type front struct {
 // signedWithin is the most that an attempt is taken to have needed from its block to the journal. A new holder learns of it much later.
 const signedWithin = 500 * time.Millisecond
 
+// sentWithin is the most that it is then taken to need to reach a node.
+const sentWithin = 250 * time.Millisecond
+
+// OnItsWay notes a head that has come before any node has answered for the slot's attempt. That block cannot have left it out for its tip.
+func (s *Slot) OnItsWay(head uint64) {
+	if s.Complaint == chain.Unanswered && !s.Sent {
+		s.tooLateFor = max(s.tooLateFor, min(head, s.mostLate))
+	}
+}
+
 // Take puts an order from the journal's stream into its slot, which is zero if it is new. It reports whether the
 // attempt is new too, and so has to be sent.
 func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
@@ -73,6 +83,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	s.tooLateFor = attempt.Checked.Number
 	if !o.IsCarrier() { // Its bump takes few calls for so many orders, and had better be early. See journal/distance-from-the-floor.md.
 		s.tooLateFor += min(above(v.Head.Number, attempt.Checked.Number), uint64(signedWithin/v.Profile.BlockTime))
+		s.mostLate = s.tooLateFor + uint64(sentWithin/v.Profile.BlockTime)
 	}
 	if s.isCall() {
 		s.unanswered = was.unanswered

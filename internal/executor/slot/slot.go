@@ -111,7 +111,8 @@ type Slot struct {
 	// passes is the line's count at the block on which Attempt was priced.
 	passes int
 	// tooLateFor is the newest block that says nothing against Attempt's tip, since it was made before that could be sent.
-	tooLateFor uint64
+	// It may grow to mostLate, while the first send is on its way.
+	tooLateFor, mostLate uint64
 }
 
 // State is how far a slot's attempt has come.

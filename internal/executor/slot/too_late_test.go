@@ -35,3 +35,30 @@ func TestOnlyABlockThatCouldHaveTakenACallHasItFollowTheTip(t *testing.T) {
 		}
 	}
 }
+
+func TestABlockThatComesBeforeTheFirstAnswerHasNoCallFollowTheTip(t *testing.T) {
+	for name, c := range map[string]struct {
+		blockTime time.Duration
+		// passed is how many blocks have come since the journal entry.
+		passed   uint64
+		answered bool
+		want     Verb
+	}{
+		"its send is on its way":  {fast, 1, false, Wait},
+		"a node has had it":       {fast, 1, true, Replace},
+		"its send takes too long": {fast, 2, false, Replace},
+		"blocks are slow":         {slow, 1, false, Replace},
+	} {
+		r := newRig(c.blockTime)
+		s := r.open(order.Spec{})
+		o := *s.Order
+		*s = Slot{}
+		r.line.Take(s, &o, &r.View)
+		r.Head.Number, r.Cursor, r.Prices.Tip[order.Normal], s.Sent = c.passed, c.passed, gwei/100, c.answered
+		s.OnItsWay(r.Head.Number)
+		s.Sent = true
+		if got := Decide(s, &r.line, &r.View).Verb; got != c.want {
+			t.Errorf("%s: the verb is %d", name, got)
+		}
+	}
+}
