@@ -146,7 +146,9 @@ func (w *watchState) reviewRests(world subject.World, now time.Duration) {
 			return false
 		}
 		for _, s := range due {
-			w.ask(wire.Due{Subject: s, MinBlock: cursor.Number, Urgent: replaced})
+			if record := w.Subject(s); record != nil && (replaced || record.MayCancel(world)) {
+				w.ask(wire.Due{Subject: s, MinBlock: cursor.Number, Urgent: replaced})
+			}
 		}
 		delete(w.restsOn, r.block)
 		return true
@@ -221,8 +223,13 @@ func (l *Leader) runMoved(change ledger.Change) {
 	w := l.watch(name)
 	switch wasSigned := old.HasSlot() || old.HasOpenTry(); {
 	case w == nil || w.Subject(s) == nil || !w.Subject(s).Lists(o.ID):
+	case o.State == order.Confirmed && w.Subject(s).HasLeft(o.ID) && w.Subject(s).State != order.Crowded: // An answer has shown its trade.
 	case o.Ended():
 		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: o.State == order.Failed})
+	case o.State == order.Included:
+		if mined := o.Inclusion.Block; w.lastHeard(s).at != mined { // Its own log may have come first.
+			w.ask(wire.Due{Subject: s, MinBlock: mined.Number, Urgent: true})
+		}
 	case wasSigned && (o.State != order.Sent || old.State == order.Included):
 		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: true})
 	case o.State == order.Queued:

@@ -66,6 +66,14 @@ func (r *Record) HasLeft(id order.ID) bool {
 	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == id && run.Left != (order.BlockRef{}) })
 }
 
+// MayCancel reports whether a run that has left is open and unsigned.
+func (r *Record) MayCancel(world World) bool {
+	return slices.ContainsFunc(r.Open, func(run Run) bool {
+		o := world.Run(run.ID)
+		return run.Left != (order.BlockRef{}) && !o.Ended() && !signed(o)
+	})
+}
+
 // IsAtRest reports whether the same answer again would surely change nothing.
 func (r *Record) IsAtRest(generation uint64, world World) bool {
 	return r.Generation == generation && r.State != order.Outdated && !slices.ContainsFunc(r.Open, func(run Run) bool {
