@@ -165,7 +165,8 @@ type Status struct {
 	// History covers the last minutes of the leaders' terms, oldest first.
 	History []Second `json:"history"`
 	// Funds has each key's balance on each chain, by key.
-	Funds []Funds `json:"funds,omitzero"`
+	Funds   []Funds `json:"funds,omitzero"`
+	Watches []Watch `json:"watches,omitzero"`
 }
 
 // Shard is one Raft group.

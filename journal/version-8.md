@@ -28,6 +28,7 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [A given-up try's verdict](bug-561-a-lost-verdict.md) | `Seat.Ends`, set sooner | None |
 | [A refused order's 30 s](bug-591-elections-prolong-a-refused-order.md) | `LastCheck.RefusedSince` | `Ruling.RefusedSince` |
 | [Conditions that the venue enforces](enforced-conditions.md) | `Condition.Enforced`, which is part of the order's content, and `Manifest.EnforcedReading`. `Record.Condition` counts among those that were carried. | `Manifest.EnforcedGas` |
+| [Watches](watches-in-the-ledger.md) | Table `n`: each definition with its generation and cursor, and each subject with its last answer's digest, its open runs and its pause. A run is an ordinary order under a reserved tag. | `Op.Watch` defines or removes. `Op.Resolved` has the follower's epoch, the answers and the new cursor. |
 
 ## Planned
 
@@ -35,7 +36,6 @@ Version 8 may change until its release. A field enters the code only with the ru
 |---|---|---|
 | An order's story | `Order.Story`: first firing (time, block, value), failed checks, inclusion time, time waited by cause, and when a suspended check first passed. | `fire` and the inclusion write their parts. The leader's waits go with `Journal` and `Ruling`. |
 | Suspensions | `chainRecord.Suspensions`: name, contract, selector, prefix, who and when. Each shard has its own copy. | `Op.Suspend` and `Op.Lift`, which releases or cancels in bounded steps like a prefix's cancellation. `journal` refuses a suspended order, so one place enforces it. |
-| Watches | Table `w`: a definition, its generation and its cursor. Table `x`: watch and subject, to the last version, its count of runs and its pause. A run is an ordinary order with `Spec.Watch` set, which no client can set. | `Op.Watch` defines or removes. `Op.Resolved` has the follower's epoch, the answers and the new cursor, and is applied through submit, revise and cancel. |
 | Retention | A shrunk order keeps its row in table `o`: key, a digest of its content, end, transaction and set. `meta.ShrunkThrough` is an event number. | `Op.Shrink` names how far the archive reaches, and each entry shrinks a bounded number. |
 
 ## Choices

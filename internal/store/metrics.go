@@ -46,6 +46,9 @@ var (
 	laneHealthy  = describe("lane_healthy", "1 if the lane takes new orders.", "chain", "signer")
 	warnings     = describe("warning", "1 while a warning stands.", "kind", "severity", "node", "chain")
 	backupLag    = describe("backup_lag_seconds", "The age of the oldest commit that the backup lacks.", "shard")
+	watchLag     = describe("watch_lag_blocks", "How many blocks a watch's logs are behind the chain.", "chain", "watch")
+	watchRuns    = describe("watch_runs", "A watch's runs that are open and unmined.", "chain", "watch")
+	watchStates  = describe("watch_subjects", "A watch's subjects in each state. Those with bad answers are invalid or unresolved.", "chain", "watch", "state")
 	laneUnmined  = describe("lane_unmined", "Slots that wait for a block.", "chain", "signer")
 )
 
@@ -156,6 +159,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			}
 		}
 	}
+	collectWatches(view.Watches, gauge)
 	for _, l := range slices.DeleteFunc(view.Lanes, func(l wire.LaneView) bool { return l.Retired }) {
 		labels := []string{strconv.FormatUint(l.Lane.ID.ChainID, 10), l.Lane.ID.Signer.Hex()}
 		gauge(laneGap, l.BlockedFor.Seconds(), labels...)
@@ -168,6 +172,17 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 		gauge(laneHalted, flag[l.Lane.Halt != ""], labels...)
 		gauge(laneHealthy, flag[l.Health == wire.Healthy], labels...)
 		gauge(laneUnmined, float64(l.Lane.Unmined()), labels...)
+	}
+}
+
+func collectWatches(watches []wire.WatchView, gauge func(*prometheus.Desc, float64, ...string)) {
+	for _, w := range watches {
+		chain, name := strconv.FormatUint(w.Watch.ChainID, 10), w.Watch.Name
+		gauge(watchLag, float64(w.Lag), chain, name)
+		gauge(watchRuns, float64(w.Runs), chain, name)
+		for state := order.Armed; state < order.SubjectStates; state++ {
+			gauge(watchStates, float64(w.Subjects[state]), chain, name, state.String())
+		}
 	}
 }
 

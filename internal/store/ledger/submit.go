@@ -94,6 +94,7 @@ func (l *Ledger) save(saved *order.Order, s Submission) wire.Result {
 		if l.version >= 5 && saved.Deadline != 0 && getsDefaultDeadline(saved) && getsDefaultDeadline(fresh) {
 			fresh.Deadline = cmp.Or(amends(saved).Deadline, saved.Deadline)
 		}
+		l.keepFired(saved, fresh)
 		fresh = l.put(saved, fresh)
 	}
 	if l.version >= 5 && fresh.ExpiredAt(l.time.Earliest) {

@@ -135,11 +135,8 @@ func (l *Ledger) takeAnswer(w *Watch, at order.BlockRef, a *wire.Answer) {
 		if a.NoRoom {
 			submission.Refusal = wire.Overloaded
 		}
-		status, o := l.submit(submission).Status, l.Order(submission.Spec.Key)
-		plan.Submitted(status, o)
-		if plan.Action == subject.Revise && status == wire.Saved {
-			l.keepFired(plan.Run, o)
-		}
+		status := l.submit(submission).Status
+		plan.Submitted(status, l.Order(submission.Spec.Key))
 	}
 	l.putSubject(w, a.Subject, plan.Record)
 }
@@ -160,10 +157,10 @@ func (l *Ledger) runSpec(w *Watch, plan *subject.Plan, at order.BlockRef, a *wir
 	return &spec
 }
 
-// keepFired leaves a revised stop in the queue, where its check reads its new trigger. A fired run is resolved again before it is signed,
-// so one whose terms change in every block, as with interest, would otherwise rest and fire for ever.
-func (l *Ledger) keepFired(old, o *order.Order) {
-	if old.State == order.Queued && old.Spec.Trigger != nil && resting(o) {
-		l.update(o, func(o *order.Order) { o.State, o.MinBlock = order.Queued, max(o.MinBlock, old.MinBlock) })
+// keepFired edits a fired run's revision, so that it keeps its place in the queue, where its check reads its new trigger. Such a run
+// is resolved again before it is signed, so one whose terms change in every block, as with interest, would otherwise rest and fire for ever.
+func (l *Ledger) keepFired(saved, fresh *order.Order) {
+	if name, _ := l.RunOf(saved); name != "" && saved.State == order.Queued && saved.Spec.Trigger != nil && resting(fresh) {
+		fresh.State, fresh.MinBlock = order.Queued, max(fresh.MinBlock, saved.MinBlock)
 	}
 }

@@ -180,7 +180,11 @@ func TestAFiredRunStaysQueuedThroughNewTerms(t *testing.T) {
 	runWatched(t, func(r *guardRig) {
 		r.answer(owes(1, 0, "debt 100", stopAtFive))
 		r.fall()
-		r.answer(owes(1, 0, "debt 101", stopAtFive))
+		fired := r.now
+		r.pass(time.Second)
+		if r.answer(owes(1, 0, "debt 101", stopAtFive)); r.Order(runKey(1, 1)).DueAt != fired {
+			r.Fatal("it has lost its place")
+		}
 		r.trade(runKey(1, 1))
 	})
 }

@@ -27,7 +27,7 @@ func (c *Chain) Movable() int {
 	return count
 }
 
-// SetAside returns how many queued orders wait for the policy or for a source.
+// SetAside returns how many queued orders wait for the policy, a source or a resolver's answer.
 func (s *Scheduler) SetAside() (count int) {
 	for _, c := range s.chains {
 		count += c.setAside()
@@ -35,7 +35,9 @@ func (s *Scheduler) SetAside() (count int) {
 	return count
 }
 
-func (c *Chain) setAside() int { return c.sleeping[wire.ForPolicy] + c.sleeping[wire.ForSource] }
+func (c *Chain) setAside() int {
+	return c.sleeping[wire.ForPolicy] + c.sleeping[wire.ForSource] + c.sleeping[wire.ForAnswer]
+}
 
 // Place returns where an order stands, or nil if it is not queued.
 func (s *Scheduler) Place(id order.ID) *wire.Place {

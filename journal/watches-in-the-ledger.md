@@ -1,0 +1,73 @@
+# Watches in the ledger
+
+**The problem.** Most venues keep their orders on chain, and Kestrel could not see them. An independent tester, a model, wrote a keeper from the manual. It lost one stop to a reorged cancellation, since a cancelled key is spent for ever,
+and another to a reorged update. The second try needed a log follower, a state file and generations of keys: one unreplicated process in front of five stores, and exactly-once rested on it.
+
+This page is the stores' half: how a resolver's answer becomes an order. The follower's half reads the logs and asks the resolver.
+
+## The design
+
+| Part | Decides | Keeps |
+|---|---|---|
+| `ledger/subject` | What one answer calls for: a new run, a revision, a cancellation, a pause or nothing | Nothing. It is a pure function. |
+| `ledger` | Whether that happens, by its ordinary `submit` and `stop`. It signs no run that is not on its subject's last terms. | Definitions, cursors and subjects, in table `n` |
+| `dispatch` | Which answers the log needs, which to ask for, and whether one is fresh | Only what a new leader can learn again |
+
+**That a version trades once rests on none of this.** A run's `oco` set is its chain and version, under its subject's tag. So the rules for sets cover failovers, a watch that is removed and added again, and a lost history, whose marks name the set.
+
+The leader asks the same pure function whether an answer would change anything, and proposes it only then. So a refresh costs no entry, and there is no second copy of the rules.
+
+## Choices
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What marks a run? | A reserved tag, and the name that submitted it | The planned `Spec.Watch` would have protected the key, and not the tag. Any client's order with that tag could have won a version's set, or held its turn. |
+| What is in a run's key? | A number, which skips keys that exist or that a lost history ran | With the version too, three words of subject overflow 256 bytes. Whether a version has traded is read from its set, so the key need not say. |
+| Who lists subjects for the slow round? | The leader | The follower would have needed the whole table at each lease, in pages. It now keeps no list. |
+| Who makes an answer's digest? | The leader, and the log carries it | Replicas that hashed the spec themselves would fork as soon as one build had another field. |
+| Where is an answer's age tested? | When the run is handed out, as a condition's is. The signature follows within `max_check_age`. | At the journal too, slow endpoints could need more than `max_head_age` for answer and check together, and the run would never go. An answer that contradicts it is still enforced at the journal. |
+| Is a young answer enough? | No. It must also be from the block that fired the run, or later. | A trader who moves a stop in the block that crosses its old price would be filled. |
+| A fired run gets new terms | It stays in the queue, in its place | A client's revision rests again. With terms that change in every block, such as a debt with interest, it would fire, be resolved, be revised and rest for ever. |
+| A signed run is no longer owed | It is left to its try | A cancellation would cost its whole carrier a no-op, and anyone can close a position. |
+| How does a recovery's hold end? | By a revision on a new answer | A repeat does not free an order that awaits a later revision. |
+| Do runs retry reverts? | No. Each revert ends the run, and the subject counts it. | Two counters would multiply. |
+| Runs that fail unsigned | Pauses of their own, from 1 s to 5 minutes | Without them, an order with no trigger whose call reverts makes a key at each round trip. |
+| A new version at `max_runs` | It takes the place of the subject's old run, which is cancelled early. So does a thirteenth open run. | Dust would otherwise take the place of any loan that moves. After a reorg the old version just gets another run. |
+| Removing a watch | No run gets a new try from that entry on, and all are cancelled, 2,048 subjects to an entry | Suspending them needs suspensions, which do not exist. Nothing is lost: adding the watch again arms each version that has not traded. |
+| A second watch on the same contract and resolver | Refused | Its sets have another tag, so each version would trade twice. |
+
+## Evidence
+
+`TestNoVersionTradesTwiceWhateverIsAnsweredMinedOrLost` plays a venue that takes any call, and a resolver that says anything. It draws plain and guarded routes, reorgs, no-ops, changes, removals and restores.
+Each game runs on a store that restarts after every entry too, and the checksums must agree. 1,000 games passed. It was written after the ledger's code, and not before. Four faults were planted by hand, in 48 games each:
+
+| Planted | Games that failed |
+|---|---|
+| Runs have no set | 48, of which 41 by a second trade |
+| A lost history's sets are not looked up | 15, by a second trade |
+| The journal takes a run that is not owed | 48 |
+| The watch does not see that a version has traded | 48, none by a second trade: the set alone prevents that |
+
+Stops on the toy venue, with one store, two executors, 8 keys and the default simulated chain, all on four cores of a busy machine. The simulated endpoints run the resolver on those same cores. These are single runs, and none is behind a quota.
+
+| | Through a watch | The same stops from a client |
+|---|---|---|
+| 40,000 found in old logs and armed | 3.8 to 4.5 s | |
+| A new stop, from its block until it is armed | 23 to 284 ms | |
+| 40,000 guarded, from the price until all are mined | 7.0 and 7.8 s, and after the change below 8.6 and 8.7 s | 4.0 and 4.3 s |
+| 10,000 plain | 7.0 s, and after it 4.0 and 4.7 s | 4.1 s |
+
+A fired run is resolved once before it is signed, and one pass over 40,000 takes about 4 s here. That is most of the gap to a client's stops, and it is the price of signing only on a fresh answer.
+The first build also resolved each subject when its trade was mined, when that was final, and when the block of its closing was final. The last two could change nothing, and are gone. The times show no sure gain from that: they moved both ways.
+
+## Not built
+
+- **Suspensions.** Removal cancels.
+- **The page** shows no watch.
+- **A change of every shard at once.** Each has its own copy. A change that reached only some is answered as unknown, and the watch shows which shard differs. A request that is delayed past a later one would undo it.
+- **A run that traded only in a lost history** has no order until someone reads its key, and no event before then. Its version is shown as traded.
+- **A restore brings back the backup's definitions,** also of a watch that was removed since. The recovery leaves the chain paused, and an operator must look.
+- **A subject that opens again without a log,** after a day closed, is not found. From 400,000 subjects a shard keeps no closed ones, so a reorged closing may be missed too. At 500,000 it drops new ones, with a warning, and `watch change` reads the logs again.
+- **The preview of a change** examines 500 traded subjects in each shard, and counts the rest. It cannot show a subject that is closed or forgotten, and that the new resolver would owe again.
+
+`wire.Watch`, and the ledger's `watch`, are older names for a trigger call. They are no part of this.
