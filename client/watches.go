@@ -78,8 +78,8 @@ type Subject struct {
 	State string `json:"state"`
 	// Detail is the cause of that state, if it needs one.
 	Detail string `json:"detail,omitzero"`
-	// Version is the last that the resolver has given.
-	Version Amount `json:"version"`
+	// Version is the last that the resolver has given, in decimal.
+	Version string `json:"version"`
 	// SinceBlock is the block since which its answer has been the same.
 	SinceBlock uint64 `json:"since_block,omitzero" jsonschema_extras:"x-bigint=true"`
 	// Until is when a cooling subject gets its next run.

@@ -20,6 +20,7 @@ const roots = [
   "Lane",
   "Status",
   "Recovery",
+  "SubjectPage",
 ];
 const renamed: Record<string, string> = { OrderInput: "NewOrder", SettingsInput: "Settings", Event: "OrderEvent" };
 /** The schemas that are not generated: plain values, and those that types.ts declares. */
@@ -98,8 +99,10 @@ const types = await Promise.all(
 const imports = 'import type { Address, Condition, Hex } from "./types.ts";\n';
 writeFileSync("clients/typescript/src/types.gen.ts", [banner + imports, ...types].join("\n"));
 
+/** The client never sends these, so an order may have methods with their fields' names. */
+const unsent = ["WatchInput", "PreviewInput", "RemoveInput"];
 const inputs = Object.entries(described).flatMap(([name, schema]) =>
-  name.endsWith("Input") ? Object.keys(schema.properties ?? {}).map(camelCase) : [],
+  name.endsWith("Input") && !unsent.includes(name) ? Object.keys(schema.properties ?? {}).map(camelCase) : [],
 );
 const fieldsOf = (type: string) =>
   JSON.stringify([...fieldTypes.keys()].filter((name) => fieldTypes.get(name) === type));

@@ -1148,6 +1148,131 @@ export interface Funds {
 }
 
 /**
+ * Says which events name a watch's subjects, and which resolver says what each is owed.
+ */
+export interface WatchDefinition {
+  /**
+   * `name` is up to 24 lower-case letters, digits or hyphens. A version trades once under each name, even if the watch is removed and added again.
+   */
+  name: string;
+  chainId: number;
+  /**
+   * `contract` emits the events.
+   */
+  contract: Address;
+  /**
+   * `events` are declarations as in Solidity, such as "Placed(uint256 indexed id, address trader)".
+   */
+  events: readonly string[];
+  /**
+   * `subject` names up to three parameters, which every declaration must have.
+   */
+  subject: readonly string[];
+  /**
+   * `fromBlock` is the first whose logs are read.
+   */
+  fromBlock: bigint;
+  /**
+   * `resolver` is the view that says which order a subject is owed.
+   */
+  resolver: Address;
+  /**
+   * `resolverGas` is what it may use for one subject.
+   */
+  resolverGas?: number;
+  /**
+   * `maxRuns` is the most runs that may be open and unmined in each shard.
+   */
+  maxRuns?: number;
+  /**
+   * `roundMs` is the time in which every subject is resolved again, whatever the logs show.
+   */
+  roundMs?: number;
+}
+
+/**
+ * A watch's subjects in each state.
+ */
+export interface SubjectCounts {
+  armed: number;
+  closed: number;
+  traded: number;
+  outdated: number;
+  cooling: number;
+  crowded: number;
+  invalid: number;
+  unresolved: number;
+  /**
+   * `dropped` counts the answers whose subjects a full shard could not keep.
+   */
+  dropped: number;
+}
+
+/**
+ * What a watch's events name, with what the watch has made of its resolver's last answer.
+ */
+export interface Subject {
+  /**
+   * `subject` is its words in hex, with commas between them.
+   */
+  subject: string;
+  /**
+   * `state` is "armed", "closed", "traded", "outdated", "cooling", "crowded", "invalid" or "unresolved". Expect others.
+   */
+  state: string;
+  /**
+   * `detail` is the cause of that state, if it needs one.
+   */
+  detail?: string;
+  /**
+   * `version` is the last that the resolver has given, in decimal.
+   */
+  version: string;
+  /**
+   * `sinceBlock` is the block since which its answer has been the same.
+   */
+  sinceBlock?: bigint;
+  /**
+   * `until` is when a cooling subject gets its next run.
+   */
+  until?: Date;
+  /**
+   * `lastRun` is the key of its newest run.
+   */
+  lastRun?: string;
+}
+
+/**
+ * A watch, as the shards that answer have it.
+ */
+export interface Watch {
+  definition: WatchDefinition;
+  changed?: Change;
+  /**
+   * `removing` means that it signs nothing more, and that its runs are being cancelled.
+   */
+  removing?: boolean;
+  /**
+   * `readToBlock` is the block up to which every shard has read its logs, and `lagBlocks` how far the slowest is behind.
+   */
+  readToBlock: bigint;
+  lagBlocks: number;
+  /**
+   * `trouble` is why it may be behind, such as logs that cannot be read, or a shard that lacks it.
+   */
+  trouble?: string;
+  subjects: SubjectCounts;
+  /**
+   * `runs` counts those that are open and unmined.
+   */
+  runs: number;
+  /**
+   * `bad` is one subject that is invalid or unresolved, if any is.
+   */
+  bad?: Subject;
+}
+
+/**
  * Answers GET /v1/status. Totals cover only the shards that answered.
  */
 export interface Status {
@@ -1182,6 +1307,7 @@ export interface Status {
    * `funds` has each key's balance on each chain, by key.
    */
   funds?: Funds[];
+  watches?: Watch[];
 }
 
 /**
@@ -1273,4 +1399,15 @@ export interface Recovery {
    * `released` is how many orders this request released.
    */
   released?: number;
+}
+
+/**
+ * A page of a watch's subjects. It may be short, or empty.
+ */
+export interface SubjectPage {
+  subjects: Subject[];
+  /**
+   * `next` is the `after` of the next page, if there is one.
+   */
+  next?: string;
 }

@@ -28,7 +28,7 @@ var previewRule = ruleFor[client.PreviewInput]("PreviewInput")
 func subjectOf(watch string, view *wire.SubjectView) client.Subject {
 	s := client.Subject{
 		Subject: view.Subject.String(), State: view.State.String(), Detail: view.Detail, SinceBlock: view.Block,
-		Version: client.Amount(new(uint256.Int).SetBytes32(view.Version[:]).Dec()),
+		Version: new(uint256.Int).SetBytes32(view.Version[:]).Dec(),
 	}
 	if view.Until != 0 {
 		s.Until = view.Until.Std()
