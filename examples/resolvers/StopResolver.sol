@@ -24,13 +24,13 @@ contract StopResolver is IResolver {
         if (limitPrice != 0) {
             order.preconditions = new Condition[](1);
             order.preconditions[0] = priceIs(market, size < 0 ? Op.Gte : Op.Lte, limitPrice);
-            order.preconditions[0].enforced = true;
         }
         return (true, 0, order);
     }
 
+    /// The venue reverts unless each of these holds.
     function priceIs(uint256 market, Op op, uint256 value) private view returns (Condition memory c) {
         (c.to, c.data, c.viewGas) = (address(venue), abi.encodeCall(venue.price, (market)), 20_000);
-        (c.op, c.value) = (op, value);
+        (c.op, c.value, c.enforced) = (op, value, true);
     }
 }

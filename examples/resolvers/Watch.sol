@@ -39,7 +39,7 @@ struct Condition {
     uint256 value;
     /// Makes the call a view with this much gas, which shares one eth_call with many others.
     uint32 viewGas;
-    /// Declares that the order's call reverts whenever this precondition is false, so a guard need not read it on chain.
+    /// Declares that the order's call reverts whenever this is false, so a guard need not read it on chain.
     bool enforced;
     Feed append;
 }

@@ -79,8 +79,7 @@ func (t *tuple) condition(name string) (c order.Condition) {
 	c.Op = order.Op(in.number(name, uint64(order.Gte)))
 	c.Signed, c.Value = in.flag(name) && c.Op != order.Eq && c.Op != order.Ne, in.word(name)
 	c.Probe.ViewGas = uint32(in.number(name, math.MaxUint32))
-	in.flag(name) // Every condition is read on chain, whoever enforces it.
-	c.Probe.Append = in.feed(name)
+	c.Enforced, c.Probe.Append = in.flag(name), in.feed(name)
 	return c
 }
 

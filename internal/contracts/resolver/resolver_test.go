@@ -74,7 +74,7 @@ func subject(words ...uint64) (s string) {
 }
 
 func priceIs(op order.Op, value uint64) order.Condition {
-	return order.Condition{Probe: order.Probe{To: stops.Venue, Data: stops.Price(3), ViewGas: 20_000}, Op: op, Value: *uint256.NewInt(value)}
+	return order.Condition{Probe: order.Probe{To: stops.Venue, Data: stops.Price(3), ViewGas: 20_000}, Op: op, Value: *uint256.NewInt(value), Enforced: true}
 }
 
 func TestAStopResolvesToItsPresentTerms(t *testing.T) {
@@ -96,7 +96,7 @@ func TestAStopResolvesToItsPresentTerms(t *testing.T) {
 	expect("once cancelled", 1, nil)
 }
 
-// The resolver declares the limit as enforced, and its trigger is all else that the venue asks.
+// The resolver declares both of its conditions as enforced.
 func TestTheVenueExecutesExactlyWhenTheConditionsHold(t *testing.T) {
 	for _, c := range []struct {
 		size           int64
@@ -162,7 +162,7 @@ func encoded(change func(*stops.Order)) resolver.Reply {
 	o := stops.Order{
 		To: common.Address{1}, Data: []byte{2}, Value: big.NewInt(3), GasLimit: 4, MaxFee: big.NewInt(5), Priority: 2, NotBefore: 6, ExpiresAt: 7, Append: stops.Feed{Source: "a", ID: "b"},
 		Trigger:       stops.Condition{To: common.Address{8}, Data: []byte{9}, Word: 10, Op: 3, Signed: true, Value: big.NewInt(11), ViewGas: 12, Append: stops.Feed{Source: "c", ID: "d"}},
-		Preconditions: []stops.Condition{{Op: 1, Signed: true, Value: big.NewInt(13)}, {Op: 6, Value: big.NewInt(14), Data: make([]byte, 32)}},
+		Preconditions: []stops.Condition{{Op: 1, Signed: true, Value: big.NewInt(13)}, {Op: 6, Enforced: true, Value: big.NewInt(14), Data: make([]byte, 32)}},
 	}
 	change(&o)
 	return resolver.Reply{Outcome: resolver.Returned, Data: string(stops.Answer(true, 15, o))}
@@ -177,7 +177,7 @@ func TestEveryFieldIsDecoded(t *testing.T) {
 			Probe: order.Probe{To: common.Address{8}, Data: []byte{9}, Word: 10, ViewGas: 12, Append: &order.Feed{Source: "c", ID: "d"}},
 			Op:    order.Lt, Signed: true, Value: n(11),
 		},
-		Preconditions: []order.Condition{{Op: order.Eq, Value: n(13)}, {Op: order.Gte, Value: n(14), Probe: order.Probe{Data: make([]byte, 32)}}},
+		Preconditions: []order.Condition{{Op: order.Eq, Value: n(13)}, {Op: order.Gte, Enforced: true, Value: n(14), Probe: order.Probe{Data: make([]byte, 32)}}},
 	}}
 	if got := must.Get(encoded(func(*stops.Order) {}).Answer()); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got.Spec, want.Spec)

@@ -1,0 +1,112 @@
+package published_test
+
+import (
+	"context"
+	"math"
+	"math/big"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ethereum/go-ethereum"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+)
+
+// At fallenPrice, a loan of shallowDebt is sound after one repayment of mostRepaid, and one of deepDebt after three.
+const mostRepaid, shallowDebt, deepDebt = 1000, 14_750, 15_000
+
+// BenchmarkW2 is R7 on Aave through a watch, with examples/resolvers/AaveV3Resolver.sol. Half the loans need three liquidations.
+func BenchmarkW2(b *testing.B) {
+	onEachNode(b, func(b *testing.B, kind string, start func(*testing.B) *node) {
+		b.Run("guarded", func(b *testing.B) { result[kind+"_w2"] = watchedCascade(start(b), true) })
+		b.Run("plain", func(b *testing.B) { result[kind+"_w2_plain"] = watchedCascade(start(b), false) })
+	})
+}
+
+type watchedStanding struct {
+	// Armed is how long the watch took to find and arm every loan, which were all in old logs.
+	Armed float64 `json:"armed_ms"`
+	// First is that of each loan's first liquidation. Its calls are for each liquidation, of any turn.
+	First standing `json:"first"`
+	// NextBlocks counts the later liquidations by how many blocks each came after the one before.
+	NextBlocks map[uint64]int `json:"next_blocks"`
+}
+
+func (n *node) addAaveWatch(ctx context.Context, api *client.Client, pool common.Address) {
+	code := common.FromHex(strings.TrimSpace(string(must.Get(os.ReadFile("testdata/aave-resolver.hex")))))
+	n.send(n.admin, types.DynamicFeeTx{Data: slices.Concat(code, common.LeftPadBytes(pool[:], 32), common.BigToHash(units(mostRepaid, 8)).Bytes()), Gas: setupGas})
+	definition := client.WatchDefinition{
+		Name: "aave", ChainID: n.chainID(), Contract: pool, Resolver: n.settle().ContractAddress, Subject: []string{"borrower"},
+		Events: []string{
+			"Borrow(address indexed reserve, address user, address indexed borrower, uint256 amount, uint8 mode, uint256 rate, uint16 indexed referral)",
+			"Repay(address indexed reserve, address indexed borrower, address indexed repayer, uint256 amount, bool useATokens)",
+			"LiquidationCall(address indexed collateral, address indexed debt, address indexed borrower, uint256 repaid, uint256 seized, address liquidator, bool receiveAToken)",
+		},
+	}
+	n.mineUntil("the watch is added", func() bool {
+		_, err := api.AddWatch(ctx, definition) // The providers may not have shown the resolver's block yet.
+		return err == nil
+	})
+}
+
+func watchedCascade(n *node, guarded bool) (s watchedStanding) {
+	ctx, cancel := context.WithTimeout(n.b.Context(), 3*patience)
+	defer cancel()
+	debts := make([]int64, *orders)
+	for i := range debts {
+		debts[i] = [...]int64{shallowDebt, deepDebt}[i%2]
+	}
+	l, p := lend(n, debts), n.startProviders()
+	fall, api := l.prepareFall(0, fallenPrice), startCluster(ctx, n, l.venue, route{rpc: p.urls, guarded: guarded})
+	n.addAaveWatch(ctx, api, l.spender)
+	added := time.Now()
+	n.mineUntil("every loan is armed", func() bool { return must.Get(api.Watch(ctx, "aave")).Subjects.Armed == len(debts) })
+	s.Armed = float64(time.Since(added).Milliseconds())
+	n.rest(ctx, api, venue{})
+
+	fall.send()
+	movedIn, madeAt, trades, made, gas := n.head()+1, map[uint64]time.Time{}, map[common.Address][]uint64{}, 0, uint64(0)
+	const quietBlocks = 4 // A liquidation too many would come in these.
+	lastIn := movedIn
+	n.mineUntil("the liquidations have ended", func() bool {
+		head := n.head()
+		if madeAt[head] = time.Now(); head == movedIn {
+			p.take()
+		}
+		for _, receipt := range n.receipts(head) {
+			traders := l.traders(receipt)
+			if receipt.Status != types.ReceiptStatusSuccessful {
+				n.b.Errorf("the transaction %s has reverted", receipt.TxHash)
+			}
+			for _, trader := range traders {
+				trades[trader], made, lastIn = append(trades[trader], head), made+1, head
+			}
+			gas += receipt.GasUsed * uint64(min(len(traders), 1))
+		}
+		return made >= 2*len(debts) && head >= lastIn+quietBlocks || head > movedIn && time.Since(madeAt[movedIn]) > landingLimit
+	})
+	used := p.take()
+	s.First.CallsPerOrder, s.First.Refused = math.Round(100*float64(used.calls-used.refused)/float64(made))/100, used.refused
+
+	var waits []time.Duration
+	s.NextBlocks = map[uint64]int{}
+	for trader, o := range l.orders {
+		blocks := trades[trader]
+		data := must.Get(n.CallContract(ctx, ethereum.CallMsg{To: &o.Trigger.To, Data: o.Trigger.Data}, nil))
+		if health := new(big.Int).SetBytes(data[32*o.Trigger.Word:]); health.Cmp(o.Trigger.Value.Big()) < 0 || len(blocks) != 1 && len(blocks) != 3 {
+			n.b.Fatalf("%s was liquidated in the blocks %v, and has the health %s", trader, blocks, health)
+		}
+		waits = append(waits, madeAt[blocks[0]].Sub(madeAt[movedIn]))
+		for i := 1; i < len(blocks); i++ {
+			s.NextBlocks[blocks[i]-blocks[i-1]]++
+		}
+	}
+	s.First.judge(len(debts), waits, gas*uint64(len(debts))/uint64(made))
+	return s
+}
