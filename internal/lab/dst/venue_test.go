@@ -34,6 +34,8 @@ type stop struct {
 	dueAtOnce bool
 	// oblivious means that the resolver goes on owing the first trade after it has taken effect.
 	oblivious bool
+	// accrues means that its terms change in every block, with no log.
+	accrues bool
 	// flaw, unless nil, is what the resolver does in place of an answer.
 	flaw *resolver.Reply
 }
@@ -47,8 +49,10 @@ type venue struct {
 	books []datedBook
 	// definition is the operator's last.
 	definition *order.Watch
-	faults     map[*node]logFaults
-	watchers   map[*follower]*watcher
+	// unwantedUntil is when the operator wants the watch back, after removing it.
+	unwantedUntil time.Duration
+	faults        map[*node]logFaults
+	watchers      map[*follower]*watcher
 	// trades and encoded only save time.
 	trades  map[*block]map[string]int
 	encoded map[owed]resolver.Reply
@@ -145,6 +149,9 @@ const versionsPerOpening = 8
 
 func (v *venue) owedAt(b *block, id uint64, by common.Address) owed {
 	s := v.bookAt(b)[id]
+	if s.accrues {
+		s.edits += int(b.Number)
+	}
 	for made := range s.trades {
 		if version := uint64(s.opening*versionsPerOpening + made); s.oblivious || s.flaw != nil || v.tradesBy(b)[tradeName(id, version)] == 0 {
 			return owed{id, version, s, by[0]}

@@ -39,6 +39,7 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 	if o.Adoption != nil {
 		return
 	}
+	r.cancelling = r.cancelling || o.CancelledBy == remover
 	for number := o.Spec.MinBlock - min(o.Spec.MinBlock, v.chain.finality); o.Failure != nil && o.Failure.Reason == order.Cancelled && number <= v.chain.head.Number+v.chain.finality; number++ {
 		r.cancelling = r.cancelling || slices.ContainsFunc(v.chain.atHeight[number], func(b *block) bool {
 			now := v.owedAt(b, stopID(subject), common.Address{})
@@ -120,13 +121,19 @@ func (w *world) unarmed() string {
 	return ""
 }
 
+// remover is the token of the operator who removes a watch, which cancels its runs.
+const remover = "remover"
+
 // define has the operator see to it that a shard has the definition, as after a restore.
 func (w *world) define() {
 	leader, to := w.leader(), w.venue.definition
 	if leader == nil {
 		return
 	}
-	if saved := leader.running.ledger.Watch(to.Name); saved == nil || !saved.Watch.Equal(to) {
+	switch saved := leader.running.ledger.Watch(to.Name); {
+	case w.now < w.venue.unwantedUntil:
+		w.try(wire.Request{Watch: &wire.WatchChange{Name: to.Name}, By: remover}, func(*wire.Reply) {})
+	case saved == nil || !saved.Watch.Equal(to):
 		w.try(wire.Request{Watch: &wire.WatchChange{Name: to.Name, To: to, Replaces: saved != nil}}, func(*wire.Reply) {})
 	}
 }
@@ -182,6 +189,12 @@ func (w *world) tradeOnChain() {
 	v.set(id, s)
 }
 
+func (v *venue) limitRuns(most int) {
+	changed := *v.definition
+	changed.MaxRuns = most
+	v.definition = &changed
+}
+
 var watchFaults = []fault{
 	{"reorged traders", 8, func(w *world) { w.venue.undo(1+w.rand.Uint64N(finalityBlocks), w.chance(0.5)) }},
 	{"false logs", 4, func(w *world) {
@@ -208,6 +221,8 @@ var watchFaults = []fault{
 		changed.Resolver[0] = 3 - changed.Resolver[0]
 		w.venue.definition = &changed
 	}},
+	{"removed watch", 1, func(w *world) { w.venue.unwantedUntil = w.now + w.upTo(3*time.Second) }},
+	{"few runs", 1, func(w *world) { w.venue.limitRuns(1 + w.rand.IntN(6)) }},
 	{"flood of dust", 1, func(w *world) {
 		book := maps.Clone(w.venue.book())
 		for id := range uint64(150) {
@@ -237,7 +252,8 @@ func (w *world) watchedStorm(shards int) {
 		w.tradeOnChain()
 	}
 	inEveryShard((*world).heal)(w)
-	w.run(v.chain.BlockTime)
+	v.limitRuns(order.DefaultMaxRuns) // Otherwise only the slow round would find that there is room.
+	w.run(max(v.unwantedUntil-w.now, 0) + v.chain.BlockTime)
 	w.awaitArmed(recoveryLimit + w.reopenedDelay() + w.drainTime())
 	w.counts["trades of watches"] += len(v.tradesBy(v.chain.head))
 	w.closeVenue()
@@ -304,6 +320,43 @@ func TestALoanIsLiquidatedInTurnsThoughNoTradeIsLogged(t *testing.T) {
 	watchedScenario(t, func(w *world, v *venue) {
 		w.putStop(0, stop{opening: 1, trades: 3, dueAtOnce: true})
 		require(w.until(7*blockTime, func() bool { return len(v.tradesBy(v.chain.head)) == 3 }), "it has had the trades %v", v.tradesBy(v.chain.head))
+	})
+}
+
+func TestAStopWhoseTermsChangeInEveryBlockTrades(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		w.putStop(0, stop{opening: 1, trades: 1, below: -5, accrues: true})
+		w.run(3 * time.Second)
+		v.chain.price = -5
+		require(w.until(4*blockTime, func() bool { return len(v.tradesBy(v.chain.head)) == 1 }), "it has not traded:%s", lazy(w.describe))
+	})
+}
+
+func TestARemovedWatchTradesNothingUntilItIsBack(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true, oblivious: true})
+		w.putStop(1, stop{opening: 1, trades: 1, below: -5})
+		w.run(3 * time.Second)
+		v.unwantedUntil = w.now + 20*time.Second
+		w.run(time.Second)
+		v.chain.price = -5
+		w.run(18 * time.Second)
+		require(len(v.tradesBy(v.chain.head)) == 1, "the trades are %v", v.tradesBy(v.chain.head))
+		w.await("the second stop's trade", func() bool { return len(v.tradesBy(v.chain.head)) == 2 })
+	})
+}
+
+func TestTheSlowRoundGivesACrowdedSubjectThePlaceOfOneThatHasClosed(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		v.limitRuns(1)
+		v.definition.Round = 10 * time.Second
+		w.run(time.Second)
+		w.putStop(0, stop{opening: 1, trades: 1, below: -5})
+		w.putStop(1, stop{opening: 1, trades: 1, dueAtOnce: true})
+		w.run(15 * time.Second)
+		require(len(v.tradesBy(v.chain.head)) == 0 && w.unarmed() == "", "the limit does not hold, or %s", w.unarmed())
+		w.putStop(0, stop{opening: 1})
+		require(w.until(25*time.Second, func() bool { return len(v.tradesBy(v.chain.head)) == 1 }), "it has not traded:%s", lazy(w.describe))
 	})
 }
 
