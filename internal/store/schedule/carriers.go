@@ -70,6 +70,9 @@ func (c *Chain) slotsFor(orders int) int {
 // companyUntil returns how long a ticket that would begin a batch waits for others to share its carrier. The first in a while does not.
 func (c *Chain) companyUntil(t *Ticket, now Clock) time.Duration {
 	patience := c.profile.BlockTime / companyPart
+	if t.batched && t.priority() != order.Urgent && c.gasWindow.isFull() { // The end of any batch may end that sooner.
+		return now.Monotonic + patience
+	}
 	holdsUpLow := t.priority() == order.Normal && c.lines[order.Low].ready > 0
 	if !t.batched || t.priority() == order.Urgent || holdsUpLow || float64(c.carrying.ready)*c.expected(t) >= c.carrierGas() {
 		return 0
@@ -117,7 +120,7 @@ func (f *filling) beginCarriers(first *Ticket) {
 		f.carrierGas *= mixedSizes[c.carrying.mixed%len(mixedSizes)]
 		c.carrying.mixed++
 	}
-	carriers := min(max(math.Floor(f.gasLimit/largest), 1), float64(f.limit))
+	carriers := min(max(math.Floor(min(f.gasLimit, c.gasWindow.most()/gasWindowParts)/largest), 1), float64(f.limit))
 	f.limit, f.gasLimit = c.room(f.usage.working), carriers*f.carrierGas
 }
 

@@ -18,7 +18,8 @@ import (
 
 const (
 	// A kind's stops are sifted while its failures lead its passes by crowdLead, and crowdSize or more orders wait.
-	// The lead counts up to mostLead, and is forgotten after crowdLasts without a failure.
+	// The lead counts up to mostLead, and is forgotten after crowdLasts without a failure. It counts down to minus crowdSize, since
+	// failures come in runs: at the heads of carriers, and from checks that are too late for their passes to count.
 	crowdLead, mostLead, crowdSize = 16, 1024, fullBatch
 	crowdLasts                     = 10 * time.Second
 	// maxManners bounds the reverts that are remembered of a kind.
@@ -94,7 +95,7 @@ func (k *crowds) of(t *Ticket) *crowd {
 // passed takes a stop that has passed a sift, or a check without one.
 func (k *crowds) passed(t *Ticket) {
 	if c := k.of(t); c != nil {
-		c.lead = max(c.lead-1, 0)
+		c.lead = max(c.lead-1, -crowdSize)
 	}
 }
 

@@ -39,6 +39,8 @@ type batch struct {
 	items           []wire.Item
 	// gas is what those without a slot yet are expected to use.
 	gas float64
+	// simulated is the gas that checking its carriers takes.
+	simulated float64
 	// slow means that not all of them are urgent, and suspect that one may be to blame for an earlier batch's lateness.
 	slow, suspect bool
 	// endsInSuspect means that its last order has blocked a lane before.

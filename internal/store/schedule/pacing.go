@@ -58,13 +58,14 @@ type pacing struct {
 	backlog           bool
 	reserved, express *Lane
 	throughput        throughput
+	gasWindow         gasWindow
 }
 
 // charge takes account of a batch that goes out. Each executor spends its part of a quota in lumps, and only the leader can keep those apart.
 func (p *pacing) charge(b *batch) {
-	if b.carriers == nil {
-		p.paidAt = min(max(p.paidAt, b.handedAt)+time.Duration(len(b.items))*p.orderTime, b.handedAt+longestUnpaid)
-	}
+	p.paidAt = min(max(p.paidAt, b.handedAt)+time.Duration(b.slots())*p.orderTime, b.handedAt+longestUnpaid)
+	b.simulated = b.simulatedGas()
+	p.gasWindow.handed(b)
 }
 
 // pacedUntil returns when the next batch may go.
@@ -104,6 +105,7 @@ func (b *batch) leastSize() int {
 
 // finished takes account of a batch whose checks took this long, of the limit.
 func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
+	p.gasWindow.finished(b, took, limit)
 	size, slow := len(b.items), took > limit*4/5
 	// A small batch's time is that of its round trips, which a larger one shares.
 	cramped := p.window < parts(lanes)*roomyBatch

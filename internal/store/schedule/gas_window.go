@@ -1,0 +1,86 @@
+package schedule
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+// A provider runs only so much gas in a second, and says so only by answering late. Checks that are late are thrown away and made again,
+// on more endpoints, so a burst that passes that rate gets nothing signed. A window therefore bounds the gas that is being simulated.
+// It settles where batches take half-way between their least time and max_check_age. See journal/pacing-carriers.md.
+
+const (
+	// A window begins at about four carriers that each run twice. It is never under leastGasWindow.
+	firstGasWindow, leastGasWindow = 64e6, 40e6
+	// gasWindowParts is into how many batches it is split at least.
+	gasWindowParts = 8
+	// baseMemory is over how many batches a least time is forgotten.
+	baseMemory = 64
+	// After gasPause in which no carrier was signed or late, it begins afresh.
+	gasPause = 600 * time.Millisecond
+)
+
+type gasWindow struct {
+	// out is the gas that the batches in hand take to check, on each endpoint. size is zero until it has been learnt.
+	out, size float64
+	// base is the least time that batches have lately taken, or zero.
+	base time.Duration
+	// timedAt is when a batch last showed its time.
+	timedAt time.Duration
+}
+
+// simulatedGas returns what checking a batch's carriers takes. One runs twice if any member gives no limit.
+func (b *batch) simulatedGas() (gas float64) {
+	runs := 1.0
+	for _, t := range b.tickets {
+		if t.batched {
+			gas += float64(t.chain.functions.asMember(t.order.Spec))
+		}
+		if t.batched && t.order.Spec.GasLimit == 0 {
+			runs = 2
+		}
+	}
+	return runs * gas
+}
+
+// most is infinite where the endpoints are the exchange's own. The window on orders is enough there.
+func (w *gasWindow) most() float64 {
+	if w.base != 0 && w.base < distantBatch {
+		return math.Inf(1)
+	}
+	return cmp.Or(w.size, firstGasWindow)
+}
+
+func (w *gasWindow) isFull() bool { return w.out >= w.most() }
+
+func (w *gasWindow) handed(b *batch) {
+	if b.handedAt-w.timedAt > gasPause { // All of it would reach the providers at once.
+		w.size = min(w.size, firstGasWindow)
+	}
+	w.out += b.simulated
+}
+
+// finished takes a batch whose checks took this long, of the limit. One that was quick and signed nothing shows no time.
+func (w *gasWindow) finished(b *batch, took, limit time.Duration) {
+	used := w.out / w.most()
+	if w.out -= b.simulated; w.out < 1 { // Rounding must leave nothing behind.
+		w.out = 0
+	}
+	late := took > limit*9/10
+	if b.aside || b.took == 0 && !late {
+		return
+	}
+	w.timedAt = max(w.timedAt, b.handedAt+took)
+	if base := cmp.Or(w.base, took); !late {
+		w.base = min(base+(took-base)/baseMemory, took)
+	}
+	growth := min(float64(w.base+limit)/2/float64(max(took, 1))-1, 1)
+	if late {
+		growth = -0.5
+	}
+	if used < 0.5 || used < 0.9 && growth > 0 { // So it is never much more than has been tried.
+		return
+	}
+	w.size = max(cmp.Or(w.size, firstGasWindow)+growth*b.simulated, leastGasWindow)
+}
