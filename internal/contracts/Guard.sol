@@ -137,7 +137,7 @@ contract Guard is Calls {
             if (outcome == Outcome.None) (outcome, index) = attempt(run, member, end);
             if (outcome == Outcome.Succeeded) {
                 use(number(member + TICKET, 12));
-                use(setOf(ties));
+                if (setOf(ties) != 0) use(setOf(ties));
             }
             uint256 gasUsed = report(record, outcome, index, gasBefore);
             run.raise += spared(number(member + USES, 4) >> 1, outcome, gasUsed);
@@ -156,12 +156,13 @@ contract Guard is Calls {
     function reasonToSkip(uint256 member, uint256 ties) private view returns (Outcome) {
         unchecked {
             uint256 ticket = number(member + TICKET, 12);
-            uint256 set = setOf(ties);
-            uint256 prerequisite = ties >> 128;
             if (ticket == 0) return Outcome.Refused;
             if (used(ticket)) return Outcome.TicketUsed;
-            if (set != 0 && used(set)) return Outcome.SetWon;
-            if (prerequisite != 0 && !used(prerequisite)) return Outcome.PrerequisiteUnmet;
+            if (ties >> 32 != 0) {
+                (uint256 set, uint256 prerequisite) = (setOf(ties), ties >> 128);
+                if (set != 0 && used(set)) return Outcome.SetWon;
+                if (prerequisite != 0 && !used(prerequisite)) return Outcome.PrerequisiteUnmet;
+            }
             if (block.timestamp > number(member + UNTIL, 5)) return Outcome.TimePassed;
             return Outcome.None;
         }
@@ -286,7 +287,7 @@ contract Guard is Calls {
     }
 
     function use(uint256 ticket) private {
-        if (ticket != 0) usedTickets[ticket >> 8] |= 1 << (ticket & 255);
+        usedTickets[ticket >> 8] |= 1 << (ticket & 255);
     }
 
     function setOf(uint256 ties) private pure returns (uint256) {
