@@ -79,6 +79,9 @@ type Request struct {
 	// spared are asked only once the others have failed, disagreed or taken sparedFor.
 	spared    panel
 	sparedFor time.Duration
+	// heavy means that it is slow for its own gas, or for that of others like it at the same providers. A repeat would only lengthen
+	// their queues, so it has none, and no hedge while an endpoint is spared. See journal/second-guard.md.
+	heavy bool
 	// inTurn, if set, leads. Such a request is large and in no hurry, so it is not hedged, and its time says nothing of an endpoint.
 	inTurn *Endpoint
 	// until, unless zero, is when it is done, whatever is missing.
@@ -143,7 +146,7 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	if r.need > needOne {
 		r.second(need, now)
 	}
-	if r.limit != 0 {
+	if r.limit != 0 && !r.heavy {
 		r.repeatSlow(now)
 	}
 	done = true
@@ -248,7 +251,7 @@ func (r *Request) lead(now time.Time) {
 			last = t
 		}
 	}
-	if last != nil && r.inTurn != nil {
+	if last != nil && (r.inTurn != nil || r.holdsBack(now)) {
 		return
 	}
 	e := r.set.all.best(func(e *Endpoint) bool { return r.mayAsk(e, true, now) }, func(a, b *Endpoint) int {
@@ -282,6 +285,16 @@ func (r *Request) lead(now time.Time) {
 		r.set.doubt(now)
 	}
 	r.wakeAt(now.Add(r.set.hedges[r.subject].Delay(r.units)), now)
+}
+
+// holdsBack reports whether a heavy request must not be hedged yet.
+func (r *Request) holdsBack(now time.Time) bool {
+	until := r.began.Add(r.sparedFor)
+	if !r.heavy || r.spared == nil || !now.Before(until) {
+		return false
+	}
+	r.wakeAt(until, now)
+	return true
 }
 
 // second asks the endpoints that are waited for, and the others now and then, so that they can show themselves mended.

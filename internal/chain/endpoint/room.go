@@ -197,6 +197,9 @@ func (p *Part) spare(now time.Time) {
 	chosen := ready[:2]
 	p.spared = p.set.all.those(func(e *Endpoint) bool { return !slices.Contains(chosen, e) })
 	p.sparedFor = min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3)
+	if p.heavy = p.hasLargeCarrier() && len(p.spared) > 0 && max(chosen[0].roundTrip(), chosen[1].roundTrip()) > near; p.heavy {
+		p.sparedFor = p.limit * 2 / 3
+	}
 	isAwaited := func(e *Endpoint) bool {
 		last, _ := p.asked(e, false)
 		return last == nil || last.running
@@ -208,8 +211,10 @@ func (p *Part) spare(now time.Time) {
 	}
 }
 
-func (p *Part) isLarge() bool {
-	return p.units >= largeCheck || slices.ContainsFunc(p.reading.queries, func(q chain.Query) bool { return q.Carrier && len(q.Call.Data) >= largeCarrier })
+func (p *Part) isLarge() bool { return p.units >= largeCheck || p.hasLargeCarrier() }
+
+func (p *Part) hasLargeCarrier() bool {
+	return slices.ContainsFunc(p.reading.queries, func(q chain.Query) bool { return q.Carrier && len(q.Call.Data) >= largeCarrier })
 }
 
 // isShort reports whether some endpoint's quota holds checks back.
