@@ -1,7 +1,7 @@
-// Package contracts holds Kestrel's two contracts, encodes what they are sent and decodes what they answer.
+// Package contracts holds Kestrel's contracts, encodes what they are sent and decodes what they answer.
 //
-// The lens reads many views in one eth_call. The guard runs many orders in one transaction. The Solidity
-// beside this file gives their formats, and `go generate` compiles it.
+// The lens reads many views in one eth_call. The guard runs many orders in one transaction, and Frames simulates
+// several of those in one eth_call. The Solidity beside this file gives their formats, and `go generate` compiles it.
 package contracts
 
 import (
@@ -15,7 +15,7 @@ import (
 	"github.com/holiman/uint256"
 )
 
-//go:generate node compile.cjs Lens.runtime=lens.hex Guard.runtime=guard.hex Guard.creation=guard.creation.hex Guard.abi=guard.abi.json
+//go:generate node compile.cjs Lens.runtime=lens.hex Frames.runtime=frames.hex Guard.runtime=guard.hex Guard.creation=guard.creation.hex Guard.abi=guard.abi.json
 //go:generate node compile.cjs --in testdata Puppet.creation=puppet.hex Puppet.abi=puppet.abi.json
 
 const (

@@ -80,6 +80,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 	if len(riders) == 1 {
 		c.squeezes = p.squeezes(terms, signer, riders[0])
 	}
+	p.joinRuns(terms, c.limited.query)
 	return c
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
-	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -17,9 +16,8 @@ import (
 
 // Bug 222.
 func TestANodeWhoseCapIsUnderAWholeCarriersGasAnswersForNone(t *testing.T) {
-	const keepersSlot = 2
 	guard, keeper := common.Address{0x9d}, common.Address{0xee}
-	listed := crypto.Keccak256Hash(common.LeftPadBytes(keeper[:], common.HashLength), common.LeftPadBytes([]byte{keepersSlot}, common.HashLength))
+	listed := contracts.KeeperSlot(keeper)
 	for name, c := range map[string]struct {
 		options gethtest.Options
 		answers bool

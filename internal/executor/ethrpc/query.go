@@ -19,6 +19,8 @@ func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 		switch {
 		case q.Time != 0:
 			r.timed(q, at)
+		case isFrames(q):
+			r.frames(q, at)
 		case isCondition(q):
 			r.direct(q, at)
 		default:

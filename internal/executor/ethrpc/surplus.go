@@ -18,7 +18,7 @@ import (
 // surplusUnit is the gas in which a surplus is measured. Sizes begin at one, which is none.
 const surplusUnit = 1_000_000
 
-// queryWithAnySurplus is queryAtAnyCap, but asks again with half its surplus for each carrier that is refused for no known cause.
+// queryWithAnySurplus is queryInFrames, but asks again with half its surplus for each carrier that is refused for no known cause.
 func (c *Client) queryWithAnySurplus(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
 	var blockGas, most uint64
 	for _, q := range queries {
@@ -31,12 +31,12 @@ func (c *Client) queryWithAnySurplus(ctx context.Context, e *remote, at order.Bl
 		blockGas = head.GasLimit
 	}
 	if blockGas == 0 || most <= blockGas {
-		return c.queryAtAnyCap(ctx, e, at, queries, canaries)
+		return c.queryInFrames(ctx, e, at, queries, canaries)
 	}
 	size, began := int((most-blockGas+surplusUnit-1)/surplusUnit)+1, time.Now()
 	c.locked(func(now time.Time) { size = min(size, e.Budget.Surplus.Most(now)) })
 	ask := func(queries []*chain.Query) ([]chain.Answer, error) {
-		return c.queryAtAnyCap(ctx, e, at, withCarrierGas(queries, blockGas+uint64(size-1)*surplusUnit), canaries)
+		return c.queryInFrames(ctx, e, at, withCarrierGas(queries, blockGas+uint64(size-1)*surplusUnit), canaries)
 	}
 	answers, err := ask(queries)
 	for failed := 0; responded(err) && !errors.Is(err, errNoBlock); {

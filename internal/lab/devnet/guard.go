@@ -61,10 +61,10 @@ type guardedSimulator struct {
 }
 
 func (s guardedSimulator) Settings(signers []common.Address) any {
-	ownerSlot, keepersSlot, yes := common.Hash{}, common.Hash{31: 2}, common.Hash{31: 1}
+	ownerSlot, yes := common.Hash{}, common.Hash{31: 1}
 	storage := map[common.Hash]common.Hash{ownerSlot: common.BytesToHash(s.owner[:])}
 	for _, keeper := range signers {
-		storage[crypto.Keccak256Hash(common.BytesToHash(keeper[:]).Bytes(), keepersSlot[:])] = yes
+		storage[contracts.KeeperSlot(keeper)] = yes
 	}
 	guard := simchain.Account{Address: crypto.CreateAddress(s.owner, 0), Code: s.layout.GuardCode(), Storage: storage}
 	settings := s.config

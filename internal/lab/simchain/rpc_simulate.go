@@ -6,7 +6,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/ethjson"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/evm"
@@ -58,7 +57,7 @@ func (x *exchange) simulate(p *ethjson.Params, out []byte) ([]byte, error) {
 		baseFee := uint64(*cmp.Or(block.BaseFee, new(hexutil.Uint64)))
 		machine.Advance(seconds, baseFee)
 		for address, override := range block.State {
-			machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
+			applyOverride(machine, address, override)
 		}
 		var logIndex hexutil.Uint64
 		for _, call := range block.Calls {

@@ -192,7 +192,7 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 		x.zeroNamedContracts(machine, msg.Data)
 	}
 	for address, override := range overrides {
-		machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
+		applyOverride(machine, address, override)
 	}
 	result, err := machine.Call(msg)
 	switch {
@@ -202,6 +202,13 @@ func (x *exchange) ethCall(p *ethjson.Params, out []byte) ([]byte, error) {
 		return nil, executionError(result)
 	}
 	return ethjson.AppendData(out, result.ReturnData), nil
+}
+
+func applyOverride(machine *evm.Machine, address common.Address, override ethjson.Override) {
+	machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
+	for slot, value := range override.StateDiff {
+		machine.OverrideSlot(address, slot, value)
+	}
 }
 
 func (x *exchange) estimateGas(p *ethjson.Params, out []byte) ([]byte, error) {
@@ -216,7 +223,7 @@ func (x *exchange) estimateGas(p *ethjson.Params, out []byte) ([]byte, error) {
 	defer x.retire(machine)
 	gas, failed, err := machine.Estimate(msg, func() {
 		for address, override := range overrides {
-			machine.Override(address, (*[]byte)(override.Code), (*uint256.Int)(override.Balance))
+			applyOverride(machine, address, override)
 		}
 	})
 	if failed != nil {

@@ -1,6 +1,7 @@
 package ethjson
 
 import (
+	"encoding/json"
 	"errors"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -21,11 +22,12 @@ type SimulatedBlock struct {
 
 // Override is what an eth_call is to see of an account. Each field is nil unless it was given.
 type Override struct {
-	Code    *hexutil.Bytes
-	Balance *hexutil.U256
+	Code      *hexutil.Bytes
+	Balance   *hexutil.U256
+	StateDiff map[common.Hash]common.Hash
 }
 
-// Overrides reads the state overrides of eth_call. It refuses all but those of code and balances.
+// Overrides reads the state overrides of eth_call. It refuses all but those of code, balances and single slots.
 func (p *Params) Overrides(i int) map[common.Address]Override { return p.stateOverrides(i, p.at(i)) }
 
 func (p *Params) stateOverrides(i int, v *fastjson.Value) (overrides map[common.Address]Override) {
@@ -45,8 +47,10 @@ func (p *Params) stateOverrides(i int, v *fastjson.Value) (overrides map[common.
 			case "balance":
 				override.Balance = new(hexutil.U256)
 				p.note(i, text(value, override.Balance))
+			case "stateDiff":
+				p.note(i, json.Unmarshal(value.MarshalTo(nil), &override.StateDiff))
 			default:
-				p.note(i, errors.New("only an account's code and balance can be overridden"))
+				p.note(i, errors.New("only an account's code, balance and stateDiff can be overridden"))
 			}
 		})
 		overrides[address] = override

@@ -113,6 +113,12 @@ func (m *Machine) Override(address common.Address, code *[]byte, balance *uint25
 	}
 }
 
+// OverrideSlot gives a storage slot another value for the next Call, as if the block had left that there.
+func (m *Machine) OverrideSlot(address common.Address, slot, value common.Hash) {
+	w := m.db.editWord(key{address, history.Storage, slot})
+	w.value, w.original = value, value
+}
+
 // Apply runs a transaction and keeps its effects. An error means that it is not valid here, and it has none.
 func (m *Machine) Apply(msg *core.Message) (*core.ExecutionResult, []history.Log, error) {
 	result, err := m.run(msg)

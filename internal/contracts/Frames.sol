@@ -1,0 +1,52 @@
+// SPDX-License-Identifier: UNLICENSED
+pragma solidity 0.8.39;
+
+import {Guard} from "./Guard.sol";
+
+/// Frames simulates several carriers in one eth_call. Each runs in a frame that is then reverted, so each meets the block's
+/// state, cold. It is never deployed: that call installs it by state override, and lists it as a keeper.
+///
+///     calldata  guard(20), then any number of runs
+///     run       gas(4) size(3) carrier
+///     reply     for each run: whole(1) size(3) records
+///
+/// `whole` is 1 if the run had all its gas. A run that reverts has no records.
+contract Frames {
+    /// Covers the CALL itself.
+    uint256 private constant CALL_MARGIN = 10_000;
+
+    fallback() external {
+        address guard = address(bytes20(msg.data));
+        if (msg.sender == address(this)) runAndRevert(guard);
+        require(Guard(payable(guard)).isKeeper(msg.sender));
+        assembly {
+            let end := 0
+            for { let at := 20 } lt(at, calldatasize()) {} {
+                let size := add(7, shr(232, calldataload(add(at, 4))))
+                calldatacopy(end, 0, 20)
+                calldatacopy(add(end, 20), at, size)
+                pop(call(gas(), address(), 0, end, add(20, size), 0, 0))
+                if lt(returndatasize(), 4) { revert(0, 0) }
+                returndatacopy(end, 0, returndatasize())
+                end := add(end, returndatasize())
+                at := add(at, size)
+            }
+            return(0, end)
+        }
+    }
+
+    /// Takes calldata with one run, and reverts with its part of the reply.
+    function runAndRevert(address guard) private {
+        assembly {
+            let limit := shr(224, calldataload(20))
+            let inputSize := sub(calldatasize(), 27)
+            calldatacopy(0, 27, inputSize)
+            let whole := gt(gas(), add(add(limit, div(limit, 63)), CALL_MARGIN))
+            let ok := call(limit, guard, 0, 0, inputSize, 0, 0)
+            let size := mul(ok, returndatasize())
+            mstore(0, or(shl(248, whole), shl(224, size)))
+            returndatacopy(4, 0, size)
+            revert(0, add(4, size))
+        }
+    }
+}
