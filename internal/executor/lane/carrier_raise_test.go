@@ -199,3 +199,14 @@ func TestAClusterOfVersion7SendsTheSecondGuardNothingAndTheFirstNoOpener(t *test
 		t.Errorf("at version 8 it has layout %d", r.signed[0].Manifest.Layout)
 	}
 }
+
+// Its conditions have warmed storage for those behind it, in the check alone.
+func TestWhatAMemberThatIsLeftOutUsedIsTheRaiseWithWhichItsCarrierBegins(t *testing.T) {
+	r := newGuardRig(t)
+	const dear = 300_000
+	unmet := with(r.spec(0, "idle"), func(s *order.Spec) { s.Preconditions = []order.Condition{*r.dearView(dear), r.cellIs(7)} })
+	r.expectSigned(r.carry(r.spec(0, "idle"), unmet, r.spec(0, "idle"), with(r.trade(), func(s *order.Spec) { s.Trigger = new(r.cellIs(7)) })), 1, 3)
+	if raise := must.Get(guards.DecodeCarrier(r.signed[0].Call.Data)).Raise; raise < dear || raise > dear+20_000 {
+		t.Errorf("it begins with a raise of %d", raise)
+	}
+}

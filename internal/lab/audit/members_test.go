@@ -159,10 +159,20 @@ func TestCarriers(t *testing.T) {
 			o.leave().become(client.Failed, "fee_limit", moment(11+finalAfter, 5))
 		}
 	}
+	limited := func(raisable bool) func(*world) {
+		return func(w *world) {
+			c := w.carry(10, w.accept("a", 10, func(q *client.Request) { q.GasLimit = memberGas }))
+			c.Layout, c.Members[0].Call.Gas, c.Members[0].Raisable = contracts.Second, memberGas, raisable
+			c.encode().run(11, carried.Succeeded)
+		}
+	}
 	for name, tc := range map[string]struct {
 		broken rule
 		play   func(*world)
 	}{
+		"a stated limit":   {rule{}, limited(false)},
+		"that is raisable": {wrongCall, limited(true)},
+
 		"a skip spends its max_fee": {rule{}, spent(fakeGas*fakePrice + 1)},
 		"or is only said to":        {falseReason, spent(1e18)},
 

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -402,4 +403,33 @@ func TestACallThatAPostconditionUndoesCountsAsARevert(t *testing.T) {
 		r.expect("first", order.Failed, order.PreconditionFailed)
 		r.expect("behind", order.Failed, order.PreconditionFailed)
 	})
+}
+
+func TestALayoutWaitsForVersion8AndNoStatedLimitIsRaisable(t *testing.T) {
+	for _, c := range []struct {
+		version  uint8
+		layout   contracts.Layout
+		gasLimit uint64
+		raisable bool
+		want     error
+	}{
+		{7, contracts.First, 0, false, nil},
+		{7, contracts.FirstOpened, 0, false, ledger.ErrOrder},
+		{7, contracts.Second, 0, false, ledger.ErrOrder},
+		{8, contracts.FirstOpened, 0, false, nil},
+		{8, contracts.FirstOpened, 0, true, ledger.ErrCall},
+		{8, contracts.Second, 0, true, nil},
+		{8, contracts.Second, 100, false, nil},
+		{8, contracts.Second, 100, true, ledger.ErrCall},
+	} {
+		r := newGuardRig(newRig(t, c.version, false))
+		r.do(ledger.Op{Raise: c.version, MarkSecret: lostSecret})
+		r.do(ledger.Op{Term: 1})
+		r.accept(spec("a", func(s *order.Spec) { s.GasLimit = c.gasLimit }))
+		m, specs := r.manifest(laneA, guardA, "a")
+		m.Layout, m.Members[0].Raisable = c.layout, c.raisable
+		if refusal := r.offerCarrier(laneA, m, specs).Refusal; !errors.Is(refusal, c.want) {
+			t.Errorf("%+v is answered %v", c, refusal)
+		}
+	}
 }
