@@ -194,10 +194,6 @@ func (p *Part) spare(now time.Time) {
 		return
 	}
 	slices.SortStableFunc(ready, func(a, b *Endpoint) int { return richerFirst(a, b, now) })
-	if p.hasLargeCarrier() && !p.set.isShort(now) { // Providers limit gas too, and the nearest two would run it all.
-		turn := int(now.UnixMicro()) % len(ready)
-		ready = slices.Concat(ready[turn:], ready[:turn])
-	}
 	chosen := ready[:2]
 	p.spared = p.set.all.those(func(e *Endpoint) bool { return !slices.Contains(chosen, e) })
 	p.sparedFor = min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3)
