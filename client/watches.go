@@ -108,18 +108,18 @@ type PreviewInput struct {
 	Change bool `json:"change,omitzero"`
 }
 
-// Preview is what a definition would make of some real subjects: the newest that its logs name and, for a change, those that have traded.
+// Preview is what a definition would make of some real subjects: the newest that its logs name and, for a change, those that would trade again.
 type Preview struct {
 	Block    uint64      `json:"block" jsonschema_extras:"x-bigint=true"`
 	Subjects []Previewed `json:"subjects"`
-	// Unexamined counts the traded subjects that it has left out, and that may trade again too.
+	// Unexamined counts the traded and closed subjects that it has not resolved, and that may trade again too.
 	Unexamined int `json:"unexamined"`
 }
 
 // Previewed is one subject of a preview.
 type Previewed struct {
 	Subject Subject `json:"subject"`
-	// TradesAgain means that it has traded the version that it was owed, and would get a run for another.
+	// TradesAgain means that its last run has traded, that it is owed nothing more now, and that it would get a run.
 	TradesAgain bool `json:"trades_again,omitzero"`
 	// Order is what the resolver gave, if that is valid.
 	Order *Request `json:"order,omitzero"`

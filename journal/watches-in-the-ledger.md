@@ -26,7 +26,7 @@ The leader asks the same pure function whether an answer would change anything, 
 | Who lists subjects for the slow round? | The leader | The follower would have needed the whole table at each lease, in pages. It now keeps no list. |
 | Who makes an answer's digest? | The leader, and the log carries it | Replicas that hashed the spec themselves would fork as soon as one build had another field. |
 | Where is an answer's age tested? | When the run is handed out, as a condition's is. The signature follows within `max_check_age`. | At the journal too, slow endpoints could need more than `max_head_age` for answer and check together, and the run would never go. An answer that contradicts it is still enforced at the journal. |
-| Is a young answer enough? | No. It must also be from the block that fired the run, or later. | A trader who moves a stop in the block that crosses its old price would be filled. |
+| Is a young answer enough? | No. It must also be from the block that fired the run or later, and from no block before the subject's last trade. | A trader who moves a stop in the block that crosses its old price would be filled. And a version that appeared while the last run was unmined would go although that run had settled it. |
 | A fired run gets new terms | It stays in the queue, in its place | A client's revision rests again. With terms that change in every block, such as a debt with interest, it would fire, be resolved, be revised and rest for ever. |
 | A signed run is no longer owed | It is left to its try | A cancellation would cost its whole carrier a no-op, and anyone can close a position. |
 | How does a recovery's hold end? | By a revision on a new answer | A repeat does not free an order that awaits a later revision. |
@@ -48,6 +48,14 @@ Each game runs on a store that restarts after every entry too, and the checksums
 | The journal takes a run that is not owed | 48 |
 | The watch does not see that a version has traded | 48, none by a second trade: the set alone prevents that |
 
+The simulation then found three faults in the leader, all of them subjects left unarmed, and none a second trade. Each came from soft state that was trusted too far.
+
+| Fault | Mended by |
+|---|---|
+| An epoch outlasts an election, so a report meant for the old leader moved the cursor past answers that it had lost. | Reports name the link that they were made for. |
+| A grant overtook a report on its way to the log, so the ledger dropped it. The leader had already crossed off its subjects, and kept its cursor for the next entry. One seed of 1,500. | It asks for those again, and a new link forgets that cursor. |
+| A subject that found the disk full waited for the slow round, and after the first mend did so if an election came between. | It is asked for after 5 s, and by each new leader. |
+
 Stops on the toy venue, with one store, two executors, 8 keys and the default simulated chain, all on four cores of a busy machine. The simulated endpoints run the resolver on those same cores. These are single runs, and none is behind a quota.
 
 | | Through a watch | The same stops from a client |
@@ -68,6 +76,6 @@ The first build also resolved each subject when its trade was mined, when that w
 - **A run that traded only in a lost history** has no order until someone reads its key, and no event before then. Its version is shown as traded.
 - **A restore brings back the backup's definitions,** also of a watch that was removed since. The recovery leaves the chain paused, and an operator must look.
 - **A subject that opens again without a log,** after a day closed, is not found. From 400,000 subjects a shard keeps no closed ones, so a reorged closing may be missed too. At 500,000 it drops new ones, with a warning, and `watch change` reads the logs again.
-- **The preview of a change** examines 500 traded subjects in each shard, and counts the rest. It cannot show a subject that is closed or forgotten, and that the new resolver would owe again.
+- **The preview of a change** resolves 250 traded and 250 closed subjects in each shard, and counts the rest. It knows nothing of forgotten ones.
 
 `wire.Watch`, and the ledger's `watch`, are older names for a trigger call. They are no part of this.

@@ -140,7 +140,7 @@ func (c *cancelCommand) sweep(ctx context.Context, api *client.Client) (*client.
 		return nil, fmt.Errorf("%w; some of the orders may still be live, so run the same command again", err)
 	}
 	if err == nil && *summary == (client.CancelSummary{}) {
-		fmt.Fprintf(os.Stderr, "kestrel: no open order's key starts with %q; case counts, and * is no wildcard\n", c.Prefix)
+		fmt.Fprintf(os.Stderr, "kestrel: no open order's key starts with %q; case counts, * is no wildcard, and a watch's runs are left out\n", c.Prefix)
 	}
 	return summary, err
 }

@@ -169,8 +169,8 @@ type SubjectView struct {
 	Until order.Time
 	// Runs is the number of its last run.
 	Runs uint64
-	// Was is the state that it has now, or zero, where State is only supposed.
-	Was order.SubjectState
+	// TradesAgain means that State is only supposed, and that a subject which has traded and is owed nothing more would get a run.
+	TradesAgain bool
 }
 
 // ForAnswer means that a watch's run waits for its resolver to owe it, in an answer that is fresh.

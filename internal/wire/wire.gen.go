@@ -17198,11 +17198,7 @@ func (z *SubjectView) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Runs)
-	o, err = z.Was.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Was")
-		return
-	}
+	o = msgp.AppendBool(o, z.TradesAgain)
 	return
 }
 
@@ -17271,9 +17267,9 @@ func (z *SubjectView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Was.UnmarshalMsg(bts)
+		z.TradesAgain, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Was")
+			err = msgp.WrapError(err, "TradesAgain")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -17293,7 +17289,7 @@ func (z *SubjectView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubjectView) Msgsize() (s int) {
-	s = 1 + z.Subject.Msgsize() + z.State.Msgsize() + (*packedHash)(&z.Version).Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.Uint64Size + z.Until.Msgsize() + msgp.Uint64Size + z.Was.Msgsize()
+	s = 1 + z.Subject.Msgsize() + z.State.Msgsize() + (*packedHash)(&z.Version).Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.Uint64Size + z.Until.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

@@ -115,7 +115,7 @@ func Preview(w io.Writer, p *client.Preview) error {
 		}
 		if again+p.Unexamined > 0 {
 			t.row()
-			t.row(fmt.Sprintf("%d subjects that have traded would trade again, and %d more have not been examined.", again, p.Unexamined))
+			t.row(fmt.Sprintf("%d subjects that have traded would trade again, and %d that are traded or closed have not been examined.", again, p.Unexamined))
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,9 +19,9 @@ import (
 )
 
 const (
-	// A preview resolves previewNewest subjects from the logs, and up to previewTraded of each shard's that have traded.
-	previewNewest, previewTraded = 20, 500
-	previewTimeout               = 7 * time.Second
+	// A preview resolves previewNewest subjects from the logs, and up to previewDone of each shard's that are traded, and as many that are closed.
+	previewNewest, previewDone = 20, 250
+	previewTimeout             = 7 * time.Second
 )
 
 var previewRule = ruleFor[client.PreviewInput]("PreviewInput")
@@ -110,32 +111,50 @@ func (s *server) subjects(x *exchange) *client.Problem {
 	return nil
 }
 
-// tradedSubjects returns some of a watch's subjects that have traded, and how many others have.
-func (s *server) tradedSubjects(x *exchange, name string) (traded []order.Subject, others int, refusal *client.Problem) {
+// doneSubjects returns some of a watch's subjects that are traded or closed, and how many others are.
+func (s *server) doneSubjects(x *exchange, name string) (done []order.Subject, others int, refusal *client.Problem) {
 	overviews, refusals := awaitOverviews(x.request.Context(), s.Store.Shards)
 	for _, w := range watchesOf(overviews) {
 		if w.Definition.Name == name {
-			others = w.Subjects.Traded
+			others = w.Subjects.Traded + w.Subjects.Closed
 		}
 	}
 	if refusal = cmp.Or(refusals...); refusal != nil || others == 0 {
 		return nil, 0, refusal
 	}
 	for _, shard := range s.Store.Shards {
-		for q := (wire.WatchQuery{Name: name, State: order.Traded, Limit: previewTraded}); q.Limit > 0; {
-			reply, refusal := s.query(x, shard, q)
-			if refusal != nil {
+		for _, state := range []order.SubjectState{order.Traded, order.Closed} {
+			if done, refusal = s.appendSubjects(done, x, shard, wire.WatchQuery{Name: name, State: state, Limit: previewDone}); refusal != nil {
 				return nil, 0, refusal
-			}
-			for _, view := range reply.Subjects {
-				traded = append(traded, view.Subject)
-			}
-			if q.After, q.Limit = order.Subject(reply.Last), q.Limit-len(reply.Subjects); !reply.More {
-				break
 			}
 		}
 	}
-	return traded, max(others-len(traded), 0), nil
+	return done, max(others-len(done), 0), nil
+}
+
+// appendSubjects reads pages until it has the query's Limit.
+func (s *server) appendSubjects(subjects []order.Subject, x *exchange, shard *storeclient.Shard, q wire.WatchQuery) ([]order.Subject, *client.Problem) {
+	for more := true; more && q.Limit > 0; {
+		reply, refusal := s.query(x, shard, q)
+		if refusal != nil {
+			return nil, refusal
+		}
+		for _, view := range reply.Subjects {
+			subjects = append(subjects, view.Subject)
+		}
+		q.After, q.Limit, more = order.Subject(reply.Last), q.Limit-len(reply.Subjects), reply.More
+	}
+	return subjects, nil
+}
+
+// resolveSome is Deps.Preview, but also finds a first block unfit that is far off. Such a watch would read nothing, and show no lag.
+func (s *server) resolveSome(ctx context.Context, w *order.Watch, known []order.Subject, most int) (order.BlockRef, []wire.Answer, error) {
+	const slack = 100
+	at, answers, err := s.Preview(ctx, w, known, most)
+	if err == nil && w.FromBlock > at.Number+slack {
+		err = fmt.Errorf("%w: from_block is %d, and the chain has reached only block %d", ErrUnfitWatch, w.FromBlock, at.Number)
+	}
+	return at, answers, err
 }
 
 // preview resolves real subjects under a definition, and has their shards say what they would make of the answers.
@@ -156,13 +175,13 @@ func (s *server) preview(x *exchange) *client.Problem {
 	if _, refusal := suppose(nil); refusal != nil {
 		return refusal
 	}
-	traded, unexamined, refusal := s.tradedSubjects(x, w.Name)
+	done, unexamined, refusal := s.doneSubjects(x, w.Name)
 	if refusal != nil {
 		return refusal
 	}
 	ctx, cancel := context.WithTimeout(x.request.Context(), previewTimeout)
 	defer cancel()
-	at, answers, err := s.Preview(ctx, w, traded, previewNewest)
+	at, answers, err := s.resolveSome(ctx, w, done, previewNewest)
 	if errors.Is(err, ErrUnfitWatch) {
 		return problem(client.CodeInvalidField, "%v", err)
 	} else if err != nil {
@@ -181,6 +200,8 @@ func (s *server) preview(x *exchange) *client.Problem {
 			}
 		}
 	}
+	known := answers[:min(len(done), max(len(answers)-previewNewest, 0))] // The known subjects come first.
+	answers = slices.Concat(slices.DeleteFunc(slices.Clone(known), func(a wire.Answer) bool { return !views[a.Subject].TradesAgain }), answers[len(known):])
 	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendPreview(b, w.Name, at.Number, unexamined, answers, views) })
 	return nil
 }
@@ -197,7 +218,7 @@ func appendPreview(b []byte, watch string, block uint64, unexamined int, answers
 		o = separate(o, i)
 		o.open()
 		o = appendValue(o.name("subject"), subjectOf(watch, &view))
-		if view.Was == order.Traded && a.Kind == wire.OwesOrder && view.State != order.Traded {
+		if view.TradesAgain {
 			o.raw("trades_again", "true")
 		}
 		if a.Kind == wire.OwesOrder {

@@ -127,6 +127,7 @@ func TestABadWatchIsRefusedBeforeAnyShardHearsOfIt(t *testing.T) {
 		"not configured": func(d *client.WatchDefinition) { d.ChainID++ },
 		"events[1]":      func(d *client.WatchDefinition) { d.Events = append(d.Events, "Repay(address user)") },
 		"1 to 3 words":   func(d *client.WatchDefinition) { d.Subject = nil },
+		"only block 7":   func(d *client.WatchDefinition) { d.FromBlock = 1000 },
 		"no code":        func(d *client.WatchDefinition) { d.Resolver = common.Address{0xba, 0xd} },
 	} {
 		d := loans()
@@ -188,7 +189,7 @@ func TestAPreviewShowsWhatWouldTradeAgain(t *testing.T) {
 		reply := &wire.Reply{}
 		for _, a := range request.Subjects.Suppose {
 			state := map[wire.AnswerKind]order.SubjectState{wire.OwesOrder: order.Armed, wire.OwesInvalid: order.Invalid}[a.Kind]
-			reply.Subjects = append(reply.Subjects, wire.SubjectView{Subject: a.Subject, State: state, Detail: a.Detail, Was: order.Traded})
+			reply.Subjects = append(reply.Subjects, wire.SubjectView{Subject: a.Subject, State: state, Detail: a.Detail, TradesAgain: state == order.Armed})
 		}
 		return reply
 	}, owes(1, common.HexToAddress(contract)), owes(2, common.Address{9}))

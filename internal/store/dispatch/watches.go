@@ -121,6 +121,7 @@ func (l *Leader) link(c *chainState) *watchLink {
 		if w.chain != c {
 			continue
 		}
+		w.next = 0                    // The ledger may yet drop the reports that it rests on.
 		for s := range w.Unresolved { // The last follower may have been asking again, since its endpoints differed.
 			w.ask(wire.Due{Subject: s})
 		}
@@ -185,7 +186,7 @@ func (l *Leader) resolved(s *session, report *wire.Resolved) {
 		if k.began == report.Link {
 			k.applying, k.hasNews = k.applying[1:], true
 		}
-		l.answersApplied(w, saved.Answers)
+		l.answersApplied(w, saved)
 	})
 }
 
@@ -236,9 +237,13 @@ func (l *Leader) completeAnswer(a *wire.Answer) {
 	a.Terms, a.Meaning, a.NoRoom = sha256.Sum256(encoded), nil, false
 }
 
-func (l *Leader) answersApplied(w *watchState, answers []wire.Answer) {
-	for i := range answers {
-		s := answers[i].Subject
+func (l *Leader) answersApplied(w *watchState, report *wire.Resolved) {
+	dropped := l.ledger.TakesAnswers(report) == nil // A new follower's grant has overtaken it.
+	for i := range report.Answers {
+		s := report.Answers[i].Subject
+		if dropped {
+			w.ask(wire.Due{Subject: s})
+		}
 		if w.applying[s]--; w.applying[s] == 0 {
 			delete(w.applying, s)
 		}
@@ -265,11 +270,16 @@ func (l *Leader) wakeRuns(w *watchState, s order.Subject) {
 	}
 }
 
-// isCleared reports whether a run is on the terms of an answer that is younger than max_head_age, and no older than the block that fired it.
+// isCleared reports whether a run is on the terms of an answer that is younger than max_head_age, and from no block before leastBlock.
 func (l *Leader) isCleared(w *watchState, s order.Subject, o *order.Order) bool {
 	record, last := w.Subject(s), w.lastHeard(s)
-	return record != nil && record.Arms(o, w.Generation) && last.terms == record.Terms && last.at.Number >= o.MinBlock &&
+	return record != nil && record.Arms(o, w.Generation) && last.terms == record.Terms && last.at.Number >= l.leastBlock(record, o) &&
 		l.now.Monotonic-last.stamp < w.chain.profile.MaxHeadAge && !l.ledger.World(o.Spec.ChainID).Replaced(last.at)
+}
+
+// leastBlock returns the block that fired a run or, if that is later, the one in which another run of its subject traded.
+func (l *Leader) leastBlock(record *subject.Record, o *order.Order) uint64 {
+	return max(o.MinBlock, record.LastTrade(l.ledger.World(o.Spec.ChainID)))
 }
 
 // answerWait returns how long a queued order is to sleep for want of an answer, which it asks for. That is zero if it may be handed out.
@@ -286,7 +296,7 @@ func (l *Leader) answerWait(o *order.Order) time.Duration {
 	case l.isCleared(w, s, o):
 		return 0
 	case record.Arms(o, w.Generation):
-		w.ask(wire.Due{Subject: s, MinBlock: o.MinBlock, Urgent: true})
+		w.ask(wire.Due{Subject: s, MinBlock: l.leastBlock(record, o), Urgent: true})
 		return answerRetry
 	case !record.HasLeft(o.ID): // Only a log, a reorg or the slow round can bring one back that has.
 		w.ask(wire.Due{Subject: s, MinBlock: o.MinBlock})

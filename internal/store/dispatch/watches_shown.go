@@ -146,9 +146,9 @@ func (l *Leader) suppose(q *wire.WatchQuery) *wire.Reply {
 			continue
 		}
 		l.completeAnswer(&a)
-		was, would := l.ledger.Suppose(q.Change.To, &a, l.now.Wall)
-		view := subjectView(a.Subject, would)
-		view.Was = was
+		would, again := l.ledger.Suppose(q.Change.To, &a, l.now.Wall)
+		view := subjectView(a.Subject, cmp.Or(would, &subject.Record{State: order.Closed})) // It may be due to be forgotten.
+		view.TradesAgain = again
 		reply.Subjects = append(reply.Subjects, view)
 	}
 	return reply

@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -33,6 +34,7 @@ type watchedShard struct {
 	told    *wire.Watching
 	due     []wire.Due
 	handed  []string
+	batch   *wire.Work
 	reports uint64
 }
 
@@ -52,7 +54,7 @@ func (s *watchedShard) wait(d time.Duration) (due []wire.Due) {
 				s.told, s.due = m.Watching, append(s.due, m.Watching.Watches[0].Due...)
 			}
 			for i := 0; m.Work != nil && i < len(m.Work.Items); i++ {
-				s.handed = append(s.handed, m.Work.Items[i].Spec.Key)
+				s.batch, s.handed = m.Work, append(s.handed, m.Work.Items[i].Spec.Key)
 			}
 		}
 		s.executor.heard = nil
@@ -61,11 +63,15 @@ func (s *watchedShard) wait(d time.Duration) (due []wire.Due) {
 	return due
 }
 
-func (s *watchedShard) resolveAt(at order.BlockRef, answers ...wire.Answer) {
+func (s *watchedShard) reportOf(at order.BlockRef, answers ...wire.Answer) *wire.Resolved {
 	s.reports++
-	s.Receive(s.executor, &wire.Message{Resolved: &wire.Resolved{
+	return &wire.Resolved{
 		ChainID: 1, Epoch: s.told.Epoch, Link: s.told.Link, Number: s.reports, Watch: stops.Name, Generation: s.told.Watches[0].Generation, Stamp: s.told.Stamp, At: at, Answers: answers,
-	}}, s.now)
+	}
+}
+
+func (s *watchedShard) resolveAt(at order.BlockRef, answers ...wire.Answer) {
+	s.Receive(s.executor, &wire.Message{Resolved: s.reportOf(at, answers...)}, s.now)
 }
 
 func (s *watchedShard) resolve(answers ...wire.Answer) {
@@ -134,12 +140,33 @@ func TestARunDoesNotGoOnAnOldAnswer(t *testing.T) {
 
 func TestARunThatIsNotOwedLeavesItsTagsTurnToTheNext(t *testing.T) {
 	s := newWatchedShard(t)
+	s.resolve(owed(trader, "a", nil))
+	s.resolve(nextVersion())
+	s.expectHanded(order.RunKey(stops.Name, trader, 2))
+}
+
+func nextVersion() wire.Answer {
 	next := owed(trader, "b", nil)
 	next.Version[0] = 1
 	next.Spec = stops.RunSpec(trader, next.Version, next.Spec)
-	s.resolve(owed(trader, "a", nil))
-	s.resolve(next)
-	s.expectHanded(order.RunKey(stops.Name, trader, 2))
+	return next
+}
+
+// The first trade may have settled what the second was for.
+func TestARunDoesNotGoOnAnAnswerFromBeforeTheLastRunsTrade(t *testing.T) {
+	s := newWatchedShard(t)
+	s.resolve(owed(trader, "", nil))
+	s.expectHanded(itsRun)
+	signed := original(secret, s.batch.Items[0].Order, s.batch.Items[0].Spec, 0)
+	s.Receive(s.signer, &wire.Message{Journal: &wire.Journal{Lane: lane, Epoch: 1, Write: 1, Stamp: s.batch.Stamp, Checked: block(2).Ref, Txs: []wire.Signed{signed}}}, s.now)
+	s.wait(100 * time.Millisecond)
+	s.Receive(s.executor, &wire.Message{Ready: &wire.Ready{Lane: lane, Epoch: 1, Batch: s.batch.Batch, Room: 256}}, s.now)
+	s.resolve(nextVersion())
+	s.wait(100 * time.Millisecond)
+	s.show(block(3, wire.Receipt{Signer: lane.Signer, Hash: signed.Hash}), 1, false)
+	s.expectHanded(itsRun)
+	s.resolve(nextVersion())
+	s.expectHanded(itsRun, order.RunKey(stops.Name, trader, 2))
 }
 
 func TestAnAnswerThatUndoesOneOnItsWayIsSaved(t *testing.T) {
@@ -289,4 +316,34 @@ func TestAReportForAnotherLeaderMovesNoCursor(t *testing.T) {
 			t.Fatalf("after report %d the follower is told %+v", i, s.told)
 		}
 	}
+}
+
+func TestAReportThatAGrantOvertakesLosesNoSubject(t *testing.T) {
+	s := newWatchedShard(t)
+	report := s.reportOf(s.ledger.Chain(1).Cursor, stopOn("a"))
+	report.Next = 2
+	s.Receive(s.executor, &wire.Message{Resolved: report}, s.now)
+	old := s.executor
+	s.executor = &peer{}
+	s.Connect(s.executor, pki.Identity{Name: "next", Role: pki.Executor})
+	s.Receive(s.executor, &wire.Message{Heartbeat: &wire.Heartbeat{Chains: []uint64{1}, CanSign: true}}, s.now)
+	s.Disconnect(old, s.now)
+	due := s.wait(15 * time.Second)
+	if s.ledger.Order(itsRun) != nil || s.told.Epoch == report.Epoch {
+		t.Fatal("the grant did not come first")
+	}
+	s.resolve()
+	if s.wait(time.Second); s.ledger.Watch(stops.Name).Next != 0 || len(due) == 0 {
+		t.Errorf("the cursor is at %d, and the new follower was asked for %v", s.ledger.Watch(stops.Name).Next, due)
+	}
+}
+
+func TestANewLeaderAsksForASubjectThatFoundNoRoom(t *testing.T) {
+	s := newWatchedShard(t)
+	s.diskFull = true
+	s.resolve(stopOn("a"))
+	s.wait(100 * time.Millisecond)
+	s.save()
+	s.restart(t)
+	s.expectDue(time.Second, false)
 }

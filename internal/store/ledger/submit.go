@@ -180,7 +180,9 @@ func startState(spec *order.Spec) order.State {
 
 var cancelledByClient = &order.Failure{Reason: order.Cancelled, Detail: "cancelled by a client"}
 
-func (l *Ledger) cancel(key string) wire.Result {
+func (l *Ledger) cancel(key string) wire.Result { return l.cancelFor(key, cancelledByClient) }
+
+func (l *Ledger) cancelFor(key string, why *order.Failure) wire.Result {
 	if l.version >= 6 && order.IsCarrierKey(key) {
 		return wire.Result{Status: wire.Forbidden}
 	}
@@ -203,7 +205,7 @@ func (l *Ledger) cancel(key string) wire.Result {
 	if !o.Ended() && !o.Ticket.IsZero() && o.Disarmed == "" { // Its failure may keep or take another reason.
 		o = l.update(o, func(o *order.Order) { o.Disarmed = order.Cancelled })
 	}
-	o = l.stop(o, cancelledByClient)
+	o = l.stop(o, why)
 	switch {
 	case o.State == order.Failed && !l.mayHaveRun(o) && (l.version < 5 || !l.Recovering() || !signedInVain(o)):
 		return wire.Result{Status: wire.NeverExecutes, Order: order.Redact(o)}

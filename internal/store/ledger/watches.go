@@ -217,7 +217,7 @@ func (l *Ledger) keepRemoving() {
 		}
 		l.putSubject(w, s, nil)
 		for _, run := range record.Open {
-			l.cancel(l.order(run.ID).Spec.Key)
+			l.cancelFor(l.order(run.ID).Spec.Key, &order.Failure{Reason: order.Cancelled, Detail: "its watch was removed"})
 		}
 	}
 }

@@ -90,13 +90,18 @@ func (l *Ledger) Plan(w *Watch, at order.BlockRef, a *wire.Answer, now order.Tim
 	}, l.World(w.Watch.ChainID))
 }
 
-// Suppose returns a subject's state, which is zero for a new one, and what an answer would make of it under a definition.
-func (l *Ledger) Suppose(to *order.Watch, a *wire.Answer, now order.Time) (was order.SubjectState, would *subject.Record) {
-	var record *subject.Record
-	if w := l.Watch(to.Name); w != nil && w.Subject(a.Subject) != nil {
-		record, was = w.Subject(a.Subject), w.Subject(a.Subject).State
+// Suppose returns what an answer would make of its subject under a definition, and whether that would then trade again, though it is done.
+func (l *Ledger) Suppose(to *order.Watch, a *wire.Answer, now order.Time) (would *subject.Record, tradesAgain bool) {
+	var was *subject.Record
+	if w := l.Watch(to.Name); w != nil {
+		was = w.Subject(a.Subject)
 	}
-	return was, subject.Decide(record, subject.Occasion{Answer: *a, Now: now}, l.World(to.ChainID)).Record
+	would = subject.Decide(was, subject.Occasion{Answer: *a, Now: now}, l.World(to.ChainID)).Record
+	if was == nil || a.Kind != wire.OwesOrder || would.State == order.Traded || would.State == order.Invalid {
+		return would, false
+	}
+	last := l.Order(order.RunKey(to.Name, a.Subject, was.Runs))
+	return would, was.State == order.Traded || was.State == order.Closed && last != nil && succeeded(last)
 }
 
 // resolved takes a follower's answers, and moves the cursor with them.

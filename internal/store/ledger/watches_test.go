@@ -311,3 +311,19 @@ func TestABadChangeOfAWatchIsRefusedWithItsCause(t *testing.T) {
 		r.change(wire.WatchChange{Name: "twin", To: stops(func(w *order.Watch) { w.Name = "twin" })}, "second time")
 	})
 }
+
+func TestAPreviewTellsWhichSubjectsWouldTradeAgain(t *testing.T) {
+	runWatched(t, func(r *guardRig) {
+		r.answer(owes(1, 0, ""), owes(2, 0, ""), owes(3, 0, ""))
+		r.trade(runKey(1, 1))
+		r.trade(runKey(2, 1))
+		r.answer(owes(1, 0, ""), says(2, wire.OwesNothing), says(3, wire.OwesNothing))
+		for n := 1; n <= 4; n++ {
+			for version := range 2 {
+				if _, again := r.Suppose(stops(), new(owes(n, version, "other")), r.now); again != (n <= 2 && version == 1) {
+					r.Fatalf("version %d of %d would trade again: %t", version, n, again)
+				}
+			}
+		}
+	})
+}

@@ -185,7 +185,7 @@ func (p *Plan) owe(on Occasion, world World) {
 func (p *Plan) create(on Occasion, world World) {
 	r, unfinal := p.Record, 0
 	for _, run := range r.Open {
-		if in := world.Run(run.ID).Inclusion; in != nil && in.Outcome == order.CallSucceeded {
+		if succeeded(world.Run(run.ID)) {
 			unfinal++
 		}
 	}

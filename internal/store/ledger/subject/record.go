@@ -74,9 +74,23 @@ func (r *Record) MayCancel(world World) bool {
 	})
 }
 
+// LastTrade returns the number of the newest block in which an open run has succeeded, or zero.
+func (r *Record) LastTrade(world World) (block uint64) {
+	for _, run := range r.Open {
+		if o := world.Run(run.ID); succeeded(o) {
+			block = max(block, o.Inclusion.Block.Number)
+		}
+	}
+	return block
+}
+
+func succeeded(o *order.Order) bool {
+	return o.Inclusion != nil && o.Inclusion.Outcome == order.CallSucceeded
+}
+
 // IsAtRest reports whether the same answer again would surely change nothing.
 func (r *Record) IsAtRest(generation uint64, world World) bool {
-	return r.Generation == generation && r.State != order.Outdated && !slices.ContainsFunc(r.Open, func(run Run) bool {
+	return r.Generation == generation && r.State != order.Outdated && r.State != order.Crowded && !slices.ContainsFunc(r.Open, func(run Run) bool {
 		o := world.Run(run.ID)
 		return run.Left != (order.BlockRef{}) || o.State >= order.Included || o.Hold != 0
 	})
