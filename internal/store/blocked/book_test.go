@@ -73,7 +73,7 @@ func (r *rig) find(spec *order.Spec, wrongly bool) wire.Sifting {
 		place++
 	}
 	found := wire.Sifting{Outcome: wire.SiftPasses, Glimpse: r.glimpse(&spec.Trigger.Probe)}
-	if price := spec.Call.Value.Uint64(); r.halted || wrongly || price > 0 && r.values[0] < int64(price) {
+	if price := spec.Call.Value.Uint64(); !spec.SkipSimulate && (r.halted || wrongly || price > 0 && r.values[0] < int64(price)) {
 		found.Outcome, found.Failure = wire.SiftReverts, order.Failure{Reason: order.SimulationReverted}
 	}
 	return found
@@ -84,8 +84,8 @@ func (r *rig) answer(f *Sift) *wire.Sifted {
 	for i := range f.Probes {
 		answer.Probes = append(answer.Probes, r.glimpse(&f.Probes[i].Probe))
 	}
-	for _, o := range f.Orders {
-		answer.Orders = append(answer.Orders, r.find(o.Spec, r.misreads))
+	for _, spec := range f.Orders {
+		answer.Orders = append(answer.Orders, r.find(spec, r.misreads))
 	}
 	return answer
 }
@@ -116,11 +116,15 @@ func (r *rig) wakeUp(o *order.Order) {
 	queued := *o
 	queued.State = order.Queued
 	r.Changed(o, &queued)
-	if r.writes++; r.find(o.Spec, r.misleads).Outcome == wire.SiftPasses {
+	r.writes++
+	found := r.find(o.Spec, r.misleads)
+	if found.Outcome == wire.SiftPasses {
 		r.wokenAt[o.ID] = r.pace.Now
-	} else {
-		r.Changed(&queued, o)
+		return
 	}
+	again := *o
+	again.LastCheck = &order.LastCheck{BlockedSince: o.BlockedSince(), Failure: found.Failure}
+	r.Changed(&queued, &again)
 }
 
 // wander moves the price at each block, below every stop's limit.
@@ -269,6 +273,14 @@ func TestStopsThatOnlyTheirChecksFailAreWokenOnce(t *testing.T) {
 	r.misleads = false
 	if r.run(3 * time.Second); r.Len() > 0 {
 		t.Errorf("%d are still blocked", r.Len())
+	}
+}
+
+func TestAStopThatRevertsBehindAGateThatKeepsOpeningIsWokenOnce(t *testing.T) {
+	r := newRig()
+	r.block("t", 100, condition(0, order.Gte, 25))
+	if r.wander(5 * time.Minute); r.writes != 1 {
+		t.Errorf("it was woken %d times", r.writes)
 	}
 }
 

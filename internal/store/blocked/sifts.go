@@ -62,7 +62,7 @@ type Sift struct {
 	// Turn, Probes and Orders are for a wire.Sift.
 	Turn   int
 	Probes []wire.SiftProbe
-	Orders []*order.Order
+	Orders []*order.Spec
 
 	job     job
 	probes  []*probe
@@ -194,7 +194,13 @@ func (f *Sift) addProbe(p *probe) bool {
 }
 
 func (f *Sift) addStop(s *stop) bool {
-	f.stops, f.Orders, f.bytes = append(f.stops, s), append(f.Orders, s.order), f.bytes+s.order.Spec.Msgsize()
+	spec := s.order.Spec
+	// A call that runs takes far more gas than its conditions, and its check is about to run it. If it reverts there, it is rehearsed from then on.
+	if f.job == siftHopeful && s.doubt == noDoubt && s.order.LastCheck.Failure.Reason == order.PreconditionFailed {
+		spec = new(*spec)
+		spec.SkipSimulate, spec.GasLimit = true, 1
+	}
+	f.stops, f.Orders, f.bytes = append(f.stops, s), append(f.Orders, spec), f.bytes+spec.Msgsize()
 	return len(f.stops) < siftStops && f.bytes < siftBytes
 }
 

@@ -70,8 +70,8 @@ func (l *Leader) stepSifts(c *chainState) {
 	callTime := c.sifting.callTime
 	for f := l.schedule.NextSift(c.queue, callTime, l.now); f != nil; f = l.schedule.NextSift(c.queue, callTime, l.now) {
 		l.askSift(c, &wire.Sift{Turn: f.Turn, OfQueue: true}, f.Orders, func(answer *wire.Sifted) {
-			l.schedule.Sifted(c.queue, f, answer, l.now, func(place int) {
-				c.blocked().Found(f.Orders[place], &answer.Orders[place], answer.Block, l.now.Monotonic, l.now.Wall)
+			l.schedule.Sifted(c.queue, f, answer, l.now, func(place int, o *order.Order) {
+				c.blocked().Found(o, &answer.Orders[place], answer.Block, l.now.Monotonic, l.now.Wall)
 			})
 		})
 	}
@@ -86,13 +86,13 @@ func (l *Leader) stepSifts(c *chainState) {
 	}
 }
 
-func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Order, take func(*wire.Sifted)) {
+func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, take func(*wire.Sifted)) {
 	s := &c.sifting
 	s.asked++
 	ask.ChainID, ask.Term, ask.Number, ask.Orders = c.state.ID, l.term, s.asked, make([]wire.SiftOrder, len(orders))
-	for i, o := range orders {
-		from, guard := c.queue.Sender(o.Spec, ask.Turn)
-		ask.Orders[i] = wire.SiftOrder{Spec: o.Spec, From: from, Guard: guard}
+	for i, spec := range orders {
+		from, guard := c.queue.Sender(spec, ask.Turn)
+		ask.Orders[i] = wire.SiftOrder{Spec: spec, From: from, Guard: guard}
 	}
 	s.out = slices.DeleteFunc(s.out, func(old askedSift) bool { return l.now.Monotonic-old.at > siftKept })
 	s.out = append(s.out, askedSift{s.asked, l.now.Monotonic, take})

@@ -57,7 +57,7 @@ type crowds struct {
 type Sift struct {
 	// Turn and Orders are for a wire.Sift.
 	Turn    int
-	Orders  []*order.Order
+	Orders  []*order.Spec
 	tickets []*Ticket
 	askedAt time.Duration
 }
@@ -136,7 +136,7 @@ func (s *Scheduler) NextSift(c *Chain, callTime time.Duration, now Clock) *Sift 
 	for _, p := range serviceOrder {
 		for held := &k.held[p]; len(*held) > 0 && len(f.tickets) < crowdStops && size < crowdBytes; *held = (*held)[1:] {
 			if t := (*held)[0]; t.nap.forSift {
-				f.tickets, f.Orders, size = append(f.tickets, t), append(f.Orders, t.order), size+t.size
+				f.tickets, f.Orders, size = append(f.tickets, t), append(f.Orders, t.order.Spec), size+t.size
 			}
 			(*held)[0] = nil
 		}
@@ -149,8 +149,8 @@ func (s *Scheduler) NextSift(c *Chain, callTime time.Duration, now Clock) *Sift 
 	return f
 }
 
-// Sifted takes a sift's answer. blocked is called with the place of each order that it has ruled on, once that is applied.
-func (s *Scheduler) Sifted(c *Chain, f *Sift, answer *wire.Sifted, now Clock, blocked func(place int)) {
+// Sifted takes a sift's answer. blocked is called with each order that it has ruled on, and its place, once that is applied.
+func (s *Scheduler) Sifted(c *Chain, f *Sift, answer *wire.Sifted, now Clock, blocked func(place int, o *order.Order)) {
 	k := &c.crowds
 	at := slices.Index(k.out, f)
 	if s.now = now; at < 0 || len(answer.Orders) != len(f.tickets) {
@@ -170,7 +170,7 @@ func (s *Scheduler) Sifted(c *Chain, f *Sift, answer *wire.Sifted, now Clock, bl
 	s.host.Rule(r.list, func() {
 		for _, place := range places {
 			s.enter(f.tickets[place], ready) // It is gone unless the order is still queued.
-			blocked(place)
+			blocked(place, f.tickets[place].order)
 		}
 	})
 }
