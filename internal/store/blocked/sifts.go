@@ -23,10 +23,10 @@ const (
 	siftsPart, idlePart, idleSifts = 5, 2, 4
 	// While other orders wait, a sift that wakes no stop is followed by a rest of restFactor times its time. So is the slow round, always.
 	restFactor = 3
-	// siftLost is when an answer is given up, and missRest the rest after one that told nothing.
-	siftLost, missRest = 5 * time.Second, 250 * time.Millisecond
-	// A stop is opaque once mostMisses of its sifts in a row have found nothing.
-	mostMisses = 3
+	// siftLost is when an answer is given up. One that told nothing is followed by a rest, which doubles from firstMissRest to lastMissRest.
+	siftLost, firstMissRest, lastMissRest = 5 * time.Second, 125 * time.Millisecond, 2 * time.Second
+	// A stop is opaque once mostMisses of its sifts in a row have found nothing of it. An outage makes few so, since only one sift is out meanwhile.
+	mostMisses = 6
 	// stirPeriod is how often a pass may make all the stops due that failed alike.
 	stirPeriod = time.Second
 )
@@ -36,7 +36,7 @@ type Pace struct {
 	Now time.Duration
 	// Block is the chain's newest.
 	Block uint64
-	// OrdersWait means that some are queued, and have yet to be handed out.
+	// OrdersWait means that some queued orders need the endpoints.
 	OrdersWait bool
 	// CallTime is how long the endpoints' quotas take to pay for one call, or zero.
 	CallTime time.Duration
@@ -77,9 +77,9 @@ type sifts struct {
 	// paidAt is when the quotas will have paid for all so far. lastJob had the last.
 	paidAt  time.Duration
 	lastJob job
-	// Each job rests until its restUntil while other orders wait, and until its missedUntil in any case. turn counts its sifts.
-	restUntil, missedUntil [jobs]time.Duration
-	turn                   [jobs]int
+	// Each job rests until its restUntil while other orders wait, and until its missedUntil in any case, which was for missedFor. turn counts its sifts.
+	restUntil, missedUntil, missedFor [jobs]time.Duration
+	turn                              [jobs]int
 	// The hot calls were last read for hotBlock, at hotAt.
 	hotBlock          uint64
 	hotAt             time.Duration
@@ -150,7 +150,7 @@ func (b *Book) stepRounds(now time.Duration) {
 
 func (b *Book) mayAsk(j job, pace Pace) bool {
 	most := 1
-	if j == siftOwed && !pace.OrdersWait {
+	if j == siftOwed && !pace.OrdersWait && b.hopeful.len()+len(b.waking) == 0 && b.missedFor[j] == 0 {
 		most = idleSifts
 	}
 	for _, f := range b.out {
@@ -226,8 +226,11 @@ func (b *Book) Take(f *Sift, answer *wire.Sifted, now time.Duration, wall order.
 			b.judge(s, &answer.Orders[i], answer.Block, now, wall)
 		}
 	}
-	if !told {
-		b.missedUntil[f.job] = now + missRest
+	if rest := &b.missedFor[f.job]; told {
+		*rest = 0
+	} else if now >= b.missedUntil[f.job] {
+		*rest = min(max(2**rest, firstMissRest), lastMissRest)
+		b.missedUntil[f.job] = now + *rest
 	}
 	if len(b.waking) == waking || f.job == siftOwed {
 		b.restUntil[f.job] = now + restFactor*(now-f.askedAt)

@@ -34,6 +34,14 @@ const (
 	mostSifts = 3
 )
 
+// crowdKind tells stops that have been woken from those that have just fired, whose failures say nothing of them.
+type crowdKind struct {
+	orderKind
+	woken bool
+}
+
+func crowdKindOf(o *order.Order) crowdKind { return crowdKind{kindOf(o.Spec), o.Woken()} }
+
 // crowd is what has lately been found of a kind of stop.
 type crowd struct {
 	lead     int
@@ -44,7 +52,7 @@ type crowd struct {
 
 // crowds holds a chain's stops that wait for a sift.
 type crowds struct {
-	kinds map[orderKind]*crowd
+	kinds map[crowdKind]*crowd
 	// held has, by priority, the tickets that are in no sift yet, and some that have moved on.
 	held [order.Priorities][]*Ticket
 	out  []*Sift
@@ -70,11 +78,11 @@ func (k *crowds) waiting() (count int) {
 }
 
 // failed takes a check that blocks a stop.
-func (k *crowds) failed(spec *order.Spec, failure *order.Failure, now time.Duration) {
-	kind := kindOf(spec)
+func (k *crowds) failed(o *order.Order, failure *order.Failure, now time.Duration) {
+	kind := crowdKindOf(o)
 	if k.kinds[kind] == nil {
 		if k.kinds == nil || len(k.kinds) == maxFunctions {
-			k.kinds = map[orderKind]*crowd{}
+			k.kinds = map[crowdKind]*crowd{}
 		}
 		k.kinds[kind] = &crowd{}
 	}
@@ -89,7 +97,7 @@ func (k *crowds) of(t *Ticket) *crowd {
 	if len(k.kinds) == 0 || t.order.Spec.Trigger == nil {
 		return nil
 	}
-	return k.kinds[kindOf(t.order.Spec)]
+	return k.kinds[crowdKindOf(t.order)]
 }
 
 // passed takes a stop that has passed a sift, or a check without one.
@@ -200,7 +208,7 @@ func (s *Scheduler) ReviewCrowds(c *Chain, clock Clock) {
 	s.now = clock
 	k, now := &c.crowds, s.now.Monotonic
 	if k.waiting()+len(k.out) == 0 {
-		maps.DeleteFunc(k.kinds, func(_ orderKind, c *crowd) bool { return now-c.failedAt > crowdLasts })
+		maps.DeleteFunc(k.kinds, func(_ crowdKind, c *crowd) bool { return now-c.failedAt > crowdLasts })
 		return
 	}
 	givesUp := now-k.answeredAt > siftPatience
@@ -224,8 +232,10 @@ func (s *Scheduler) ReviewCrowds(c *Chain, clock Clock) {
 	}
 }
 
-// OrdersWait reports whether any order waits to be handed out.
-func (c *Chain) OrdersWait() bool { return c.ready()+c.crowds.waiting() > 0 }
+// OrdersWait reports whether any order waits to be handed out, or a crowd of them for their checks.
+func (c *Chain) OrdersWait() bool {
+	return c.ready()+c.crowds.waiting()+len(c.crowds.out) > 0 || c.out >= crowdSize
+}
 
 // Sender returns a working address that may send an order, and the guard through which it would, if any. Each turn has another.
 // If no lane would take it, the address is zero.

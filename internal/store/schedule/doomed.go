@@ -74,7 +74,7 @@ func (s *Scheduler) weighDoom(t *Ticket, r *rulings) {
 func (s *Scheduler) rule(t *Ticket, verdict *wire.Verdict, r *rulings) {
 	reason := verdict.Failure.Reason
 	if (reason == order.PreconditionFailed || reason == order.SimulationReverted) && t.order.Spec.Trigger != nil && !verdict.TriggerFalse {
-		t.chain.crowds.failed(t.order.Spec, &verdict.Failure, s.now.Monotonic)
+		t.chain.crowds.failed(t.order, &verdict.Failure, s.now.Monotonic)
 	}
 	s.enter(t, ruled)
 	r.tickets = append(r.tickets, t)
