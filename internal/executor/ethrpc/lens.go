@@ -101,6 +101,11 @@ func inLensCalls(glances []glance, most int) (calls []lensCall) {
 	return calls
 }
 
+// further returns the calls for the glances that this one did not reach. As many are likely to fit again.
+func (l lensCall) further(unreached []glance) []lensCall {
+	return inLensCalls(unreached, len(l)-len(unreached))
+}
+
 func (l lensCall) reading() *contracts.Reading {
 	reading := &contracts.Reading{Views: make([]contracts.View, len(l))}
 	for i := range l {
@@ -140,15 +145,21 @@ func (l lensCall) enter(whole *chain.Answer, answers []chain.Answer) (unreached 
 		return fail(chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its source's update call"})
 	case len(sight.Updates) > 0 && sight.Updates[0].Outcome != contracts.Succeeded:
 		return fail(chain.Answer{Status: chain.Reverted, UpdateFailed: true, Detail: chain.WhyUpdateFailed(l[0].asked.Update, &sight.Updates[0])})
-	case sight.Views[0].Outcome == contracts.NotReached:
+	}
+	return l.enterViews(sight.Views, answers)
+}
+
+// enterViews is enter for a reply that has been decoded.
+func (l lensCall) enterViews(results []contracts.Result, answers []chain.Answer) (unreached []glance) {
+	if results[0].Outcome == contracts.NotReached {
 		answers[l[0].query] = chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its view_gas"}
 		return l[1:]
 	}
 	for i := range l {
-		if sight.Views[i].Outcome == contracts.NotReached {
+		if results[i].Outcome == contracts.NotReached {
 			return l[i:]
 		}
-		l[i].enter(&sight.Views[i], &answers[l[i].query])
+		l[i].enter(&results[i], &answers[l[i].query])
 	}
 	return nil
 }
@@ -197,6 +208,12 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 		calls = append(calls, inLensCalls(group, contracts.MaxViews)...)
 	}
 	for ; len(calls) > 0; others, canaries = nil, nil {
+		if call := calls[0]; len(others)+len(calls) == 1 && call.mayTestInside(e) {
+			if unreached, settled, err := c.queryTestedInside(ctx, e, at, call, answers); settled {
+				calls, failure = call.further(unreached), cmp.Or(err, failure)
+				continue
+			}
+		}
 		asked := make([]*chain.Query, 0, len(others)+len(calls))
 		for _, i := range others {
 			asked = append(asked, queries[i])
@@ -213,8 +230,7 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 		}
 		var further []lensCall
 		for k, call := range calls {
-			unreached := call.enter(&told[len(others)+k], answers)
-			further = append(further, inLensCalls(unreached, len(call)-len(unreached))...) // As many are likely to fit again.
+			further = append(further, call.further(call.enter(&told[len(others)+k], answers))...)
 		}
 		calls = further
 	}

@@ -163,6 +163,7 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	})
 	if lack == nil && slices.Contains(canaries, overridesCanary) {
 		c.locked(func(now time.Time) { e.NoteOverrides(passed[overridesCanary], began, now) })
+		e.noteProof(passed[overridesCanary] && evidence == "")
 	}
 	switch {
 	case lack != nil:

@@ -46,6 +46,8 @@ type remote struct {
 	addsUp atomic.Bool
 	// lacksWhole is when it last said that it has no eth_getBlockReceipts.
 	lacksWhole atomic.Pointer[time.Time]
+	// provedAt, unless nil, is when it passed overridesCanary, and it has failed no call of the lens since.
+	provedAt atomic.Pointer[time.Time]
 	// estimatesByNumber is set once the endpoint has refused a block hash in eth_estimateGas.
 	estimatesByNumber atomic.Bool
 	// validatesRuns is set once it has hidden the base fee from a run without validation, as anvil does. Others may cut a validated run's gas.
