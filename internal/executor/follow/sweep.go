@@ -81,6 +81,8 @@ func newSweep() sweep {
 	return sweep{inLens: newRound(lensPart, 8, 2500), outOfLens: newRound(maxFollowedCalls, 4, 100)}
 }
 
+func (r *round) period() time.Duration { return min(time.Duration(r.size)*r.pace, sweepPeriod) }
+
 func (s *sweep) rounds() []*round { return []*round{&s.inLens, &s.outOfLens} }
 
 func (s *sweep) roundOf(one *probe) *round {
@@ -111,8 +113,7 @@ func (s *sweep) hurry(one *probe) {
 
 // await has a probe wait for its next read.
 func (s *sweep) await(one *probe, since time.Duration) {
-	r := s.roundOf(one)
-	wait := min(time.Duration(r.size)*r.pace, sweepPeriod)
+	wait := s.roundOf(one).period()
 	if one.holds {
 		wait = min(wait, retryPeriod)
 	}
@@ -225,6 +226,9 @@ func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *w
 // mayFire reports whether the leader must hear of a probe's value.
 func (one *probe) mayFire() bool { return one.lack == nil && (one.holds || len(one.bounds) == 0) }
 
+// needsTwo reports whether one endpoint's word about a probe is to be tested.
+func (one *probe) needsTwo() bool { return one.mayFire() || one.doubted }
+
 // raiseAlarm hurries the nearest probes after some have crossed. It spares those that have just been read, after the move.
 func (p *probes) raiseAlarm() {
 	raised := p.sweep.alarm
@@ -266,22 +270,25 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 		}
 		var byTurn turnLists
 		behind := r.behind(p.now)
-		take := func(from *probeSet, most int) {
-			for ; most > 0; most-- {
-				one, found := from.Min()
-				if !found || from == r.waiting && one.sweepAt > p.now {
+		take := func(most int, next func() []*probe) {
+			for most > 0 {
+				some := next()
+				if len(some) == 0 || len(some) > room {
 					return
 				}
-				one.leaveSweep()
-				room--
-				if turn, needed := p.nextRead(one, seen); needed {
-					one.sweptAt, byTurn[turn] = seen.At, append(byTurn[turn], one)
+				most, room = most-len(some), room-len(some)
+				for _, one := range some {
+					one.leaveSweep()
+					if turn, needed := p.nextRead(one, seen); needed {
+						one.sweptAt, byTurn[turn] = seen.At, append(byTurn[turn], one)
+					}
 				}
 			}
 		}
-		take(r.waiting, (room+duePart-1)/duePart)
-		take(r.hurried, room)
-		take(r.waiting, room)
+		due := func() []*probe { return r.nextDue(&byTurn, r == &p.sweep.inLens && !behind, p.now) }
+		take((room+duePart-1)/duePart, due)
+		take(room, r.nextHurried)
+		take(room, due)
 		if behind {
 			byTurn = byTurn.inFullParts(r.partSize)
 		}
@@ -294,6 +301,37 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 			}
 		}
 	}
+}
+
+func (r *round) nextHurried() []*probe {
+	if one, found := r.hurried.Min(); found {
+		return []*probe{one}
+	}
+	return nil
+}
+
+// nextDue returns the probe that is due first, if any is. With fill, those of its turn that are next due go with it, as far as its read
+// has room: a call of the lens costs the same whatever it holds. None goes over half a round early.
+func (r *round) nextDue(lists *turnLists, fill bool, now time.Duration) (some []*probe) {
+	first, found := r.waiting.Min()
+	if !found || first.sweepAt > now {
+		return nil
+	}
+	if !fill || first.needsTwo() {
+		return []*probe{first}
+	}
+	turn := first.turn % turns
+	room := r.partSize - len(lists[1+turn])%r.partSize
+	r.waiting.Scan(func(one *probe) bool {
+		if one.sweepAt > now+r.period()/2 {
+			return false
+		}
+		if one.turn%turns == turn && !one.needsTwo() {
+			some = append(some, one)
+		}
+		return len(some) < room
+	})
+	return some
 }
 
 // turnLists holds the probes that a pass reads, by chain.Query's Turn.
@@ -321,7 +359,7 @@ func (p *probes) wantsSecond(one *probe) bool {
 func (p *probes) nextRead(one *probe, seen *wire.Observation) (turn int, needed bool) {
 	known := one.lastAt == seen.At
 	switch {
-	case known && p.wantsSecond(one), !known && (one.mayFire() || one.doubted):
+	case known && p.wantsSecond(one), !known && one.needsTwo():
 		return 0, true
 	case !known:
 		return 1 + one.turn%turns, true

@@ -187,6 +187,27 @@ func TestALargeBookFiresInTimeAndIsReadOnceABlockAtMost(t *testing.T) {
 	}
 }
 
+func TestASweepAtRestMakesOnlyFullCalls(t *testing.T) {
+	const positions, span = 40_000, 24 * time.Second
+	r := newBookRig(t, 1, positions)
+	wander := func(span time.Duration) { // The near ones change, which puts others out of step.
+		for range span / passTime {
+			for range 20 {
+				r.positions[80*r.random.IntN(positions/80)].loss = r.random.Uint64N(9000)
+			}
+			r.run(passTime)
+		}
+	}
+	wander(12 * time.Second)
+	calls := 0
+	r.mayRead = func() bool { calls++; return true }
+	wander(span)
+	// A pass reads the near ones in one call, and a round has 80 full ones.
+	if swept := calls - int(span/passTime); swept > 4*80*11/10 || r.seen.Book.Oldest > 7*time.Second {
+		t.Errorf("four rounds took %d calls, and the oldest reading is %v old", swept, r.seen.Book.Oldest)
+	}
+}
+
 func TestASharedPriceFiresAtOnceHoweverFarAndHurriesThePositions(t *testing.T) {
 	r := newBookRig(t, 1, 10_000)
 	shared := r.rest(firstPrice*7/10, 5000)
