@@ -110,6 +110,8 @@ func (s *Set) Read(purpose Purpose, at order.BlockRef, queries []chain.Query, ma
 		if purpose == Watch && need == needSound {
 			first.wanted = slices.DeleteFunc(all, func(i int) bool { return r.decides(i) })
 		}
+	} else if purpose == Watch {
+		first.leaveToPair(now)
 	}
 	return r
 }

@@ -52,8 +52,8 @@ type node struct {
 	noReceipts bool
 	// price answers every call. It is 1 if nil.
 	price func(block uint64) byte
-	// canaries counts the reads that came with them.
-	canaries int
+	// reads counts the tries of queries, and canaries those that came with them.
+	reads, canaries int
 }
 
 // rig runs a set against nodes, a millisecond at a time. The chain has a block every 250 ms.
@@ -195,7 +195,7 @@ func (r *rig) step(p *Part) (done bool) {
 	for _, try := range tries {
 		n := r.nodes[try.Place]
 		_, indexes := p.Asks(try)
-		if try.Leads {
+		if n.reads++; try.Leads {
 			n.canaries++
 		}
 		trip := n.trip

@@ -195,11 +195,15 @@ func (p *Part) spare(now time.Time) {
 	}
 	slices.SortStableFunc(ready, func(a, b *Endpoint) int { return richerFirst(a, b, now) })
 	chosen := ready[:2]
-	p.spared = p.set.all.those(func(e *Endpoint) bool { return !slices.Contains(chosen, e) })
-	p.sparedFor = min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3)
+	p.leaveTo(chosen, min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3))
 	if p.heavy = p.hasLargeCarrier() && len(p.spared) > 0 && max(chosen[0].roundTrip(), chosen[1].roundTrip()) > near; p.heavy {
 		p.sparedFor = p.limit * 2 / 3
 	}
+}
+
+// leaveTo has the other endpoints asked only once the chosen have failed, disagreed or taken so long.
+func (p *Part) leaveTo(chosen panel, patience time.Duration) {
+	p.spared, p.sparedFor = p.set.all.those(func(e *Endpoint) bool { return !slices.Contains(chosen, e) }), patience
 	isAwaited := func(e *Endpoint) bool {
 		last, _ := p.asked(e, false)
 		return last == nil || last.running

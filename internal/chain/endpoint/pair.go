@@ -1,0 +1,37 @@
+package endpoint
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
+
+// What is watched at every block is agreed once the two quickest endpoints have answered, so a third's answer is paid for and seldom used.
+// See journal/cheap-triggers.md.
+
+// allWatchPeriod is how often a block is watched on every endpoint all the same. That times the others, and shows their lies.
+const allWatchPeriod = 3 * time.Second
+
+// leaveToPair leaves a read of triggers or of a fingerprint to the two quickest endpoints, unless a third would then be too late to stand in.
+func (p *Part) leaveToPair(now time.Time) {
+	s := p.set
+	isOther := func(q chain.Query) bool { return q.Kind != chain.Call && q.Kind != chain.Fingerprint }
+	if s.profile.SlowBlocks() || p.block.Number%s.blocksIn(allWatchPeriod) == 0 || slices.ContainsFunc(p.reading.queries, isOther) {
+		return
+	}
+	ready := s.all.those(func(e *Endpoint) bool {
+		hasBlock := p.has(e) || s.soonHas(e, p.block, near, now) || s.mayHaveUnshown(e, p.block, now)
+		return hasBlock && e.counts() && e.State(Queries, now) == Sound && p.waitsFor(e, p.need, now) && e.Budget.Rest(now) == 0
+	})
+	if len(ready) < 2 {
+		return
+	}
+	slices.SortStableFunc(ready, func(a, b *Endpoint) int {
+		return cmp.Or(falseFirst(a.Budget.overdrawn(now), b.Budget.overdrawn(now)), cmp.Compare(a.pace(Queries), b.pace(Queries)))
+	})
+	if patience := max(ready[0].usual(Queries), ready[1].usual(Queries)) + 2*near; patience < triggerPatience {
+		p.leaveTo(ready[:2], patience)
+	}
+}

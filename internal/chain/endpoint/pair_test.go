@@ -1,0 +1,61 @@
+package endpoint
+
+import (
+	"testing"
+	"time"
+)
+
+// threeApart has endpoints at three distances, and stands at the first block of a run that is left to a pair.
+func threeApart(t *testing.T) *rig {
+	r := newRig(t, &node{trip: 30 * ms}, &node{trip: 70 * ms}, &node{trip: 150 * ms})
+	for r.nextBlock(); r.head.Number%r.blocksIn(allWatchPeriod) != 1; r.nextBlock() {
+		r.read(Watch, probe)
+	}
+	r.pass(100 * ms)
+	return r
+}
+
+func TestTriggersAreReadFromTheTwoQuickestAndSeldomFromTheThird(t *testing.T) {
+	r := threeApart(t)
+	before := r.nodes[2].reads
+	for range 2 * r.blocksIn(allWatchPeriod) {
+		if a, took := r.read(Watch, probe); !believes(a, 1) || !a.Agreed || took > 75*ms {
+			t.Fatalf("after %s it gives %+v", took, a)
+		}
+		r.nextBlock()
+	}
+	if reads := r.nodes[2].reads - before; reads != 2 {
+		t.Errorf("the third was asked %d times in two periods", reads)
+	}
+}
+
+func TestTheThirdStandsInAtOnceForOneOfThePair(t *testing.T) {
+	for name, tc := range map[string]struct {
+		fault  func(*node)
+		within time.Duration
+	}{
+		"lies":     {func(n *node) { n.price = always(9) }, 295 * ms}, // If it led, another is then asked with a canary.
+		"declines": {func(n *node) { n.declines = true }, 225 * ms},
+		"hangs":    {func(n *node) { n.hangs = true }, 325 * ms},
+	} {
+		for place := range 2 {
+			r := threeApart(t)
+			tc.fault(r.nodes[place])
+			if a, took := r.read(Watch, probe); !believes(a, 1) || !a.Agreed || took > tc.within {
+				t.Errorf("endpoint %d %s: after %s it gives %+v", place, name, took, a)
+			}
+		}
+	}
+}
+
+func TestAThirdThatLiesAboutTriggersIsStillNamed(t *testing.T) {
+	r := threeApart(t)
+	r.nodes[2].price = always(9)
+	for range r.blocksIn(allWatchPeriod) + 1 {
+		r.read(Watch, probe)
+		r.nextBlock()
+	}
+	if !r.all[2].wrong() {
+		t.Error("it still counts")
+	}
+}
