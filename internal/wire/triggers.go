@@ -40,6 +40,8 @@ type Watch struct {
 	// Updated means that the orders are guarded and the probe appends, so it is read behind its source's update call.
 	// A probe that has plain orders too is watched both ways.
 	Updated bool
+	// Guarded means that all the orders are, so their checks read it as a view too.
+	Guarded bool
 }
 
 // WatchName returns what BookChanges.Gone calls one way of watching the probe with a digest.

@@ -19419,8 +19419,8 @@ func (z WarningKind) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Probe.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
@@ -19444,6 +19444,7 @@ func (z *Watch) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Updated)
+	o = msgp.AppendBool(o, z.Guarded)
 	return
 }
 
@@ -19539,6 +19540,14 @@ func (z *Watch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Guarded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Guarded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19557,7 +19566,7 @@ func (z *Watch) Msgsize() (s int) {
 	for za0001 := range z.Bounds {
 		s += 1 + z.Bounds[za0001].Op.Msgsize() + msgp.BoolSize + (*packedAmount)(&z.Bounds[za0001].Value).Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

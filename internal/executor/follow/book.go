@@ -148,7 +148,9 @@ func (p *probes) watch(w *wire.Watch, submitted bool) {
 		p.byDigest[name], p.unread = one, true
 		p.oldest.Set(one)
 		p.nearest.Set(one)
-		p.rotation.add(one)
+	}
+	if !w.Guarded || p.rotation.wants(one) {
+		p.rotation.add(p, one)
 	}
 	if submitted && w.Orders >= one.orders && len(p.submitted) < maxSubmitted {
 		p.submitted = append(p.submitted, one)

@@ -41,6 +41,8 @@ var holding, resting = wire.Bound{Op: order.Eq, Value: uint256.Int{1}}, wire.Bou
 
 // rig is a follower with its chain and its ledger. Each pass sees one new block.
 type rig struct {
+	// guarded is wire.Watch's.
+	guarded bool
 	follow.Source
 	*follow.Follower
 	t     testing.TB
@@ -99,7 +101,7 @@ func (r *rig) tell() {
 	for _, probe := range r.triggers {
 		digest := probe.Digest()
 		if book[digest] = true; !r.told[digest] {
-			state.Book.Watches = append(state.Book.Watches, wire.Watch{Probe: probe, Orders: r.orders, Bounds: []wire.Bound{r.bound}})
+			state.Book.Watches = append(state.Book.Watches, wire.Watch{Probe: probe, Orders: r.orders, Bounds: []wire.Bound{r.bound}, Guarded: r.guarded})
 		}
 	}
 	for digest := range r.told {

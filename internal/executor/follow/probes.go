@@ -63,6 +63,8 @@ type probe struct {
 	// viewGas is its allowance, or zero if it is of the direct kind. direct means that it is then read so, and not through the lens.
 	viewGas uint32
 	direct  bool
+	// rotates means that it is in the rotation.
+	rotates bool
 	// dueAt is when its next turn in the rotation is due, and missedTurn means that it has been given another.
 	dueAt      time.Duration
 	missedTurn bool

@@ -15,6 +15,9 @@ import (
 // is another sender, and forbids writes. So one that uses much gas there is read directly, and a rotation reads each both ways
 // now and then, to find the functions that differ. One that begins to revert in the lens is compared at once. It is not
 // simply read directly, since a stale oracle makes thousands revert, and their calls would use up a quota.
+//
+// The guard reads every condition as a view, as the lens does. So of the triggers that only guarded orders have, one of each function joins the
+// rotation, and the others only once they or their function have shown a sign. See journal/cheap-triggers.md.
 
 const (
 	// restingGas is the allowance with which the lens reads a trigger of the direct kind.
@@ -75,16 +78,23 @@ type rotation struct {
 	now time.Duration
 }
 
-// add takes a new trigger.
-func (r *rotation) add(one *probe) {
-	if one.viewGas != 0 {
+// wants reports whether a trigger of guarded orders is to join for its function's sake.
+func (r *rotation) wants(one *probe) bool {
+	of := functionOf(&one.Probe)
+	return r.users[of] == 0 || r.functions[of] == unlike
+}
+
+// add takes a trigger, unless it is a view or has it already.
+func (r *rotation) add(p *probes, one *probe) {
+	if one.viewGas != 0 || one.rotates {
 		return
 	}
 	if r.functions == nil {
 		r.functions, r.users = map[function]likeness{}, map[function]int{}
 	}
 	of := functionOf(&one.Probe)
-	one.direct, one.dueAt = r.functions[of] == unlike, r.now
+	one.rotates, one.dueAt = true, r.now
+	p.setDirect(one, r.functions[of] == unlike)
 	if r.users[of]++; r.users[of] > 1 || r.functions[of] != alike {
 		r.fresh = append(r.fresh, one)
 	} else {
@@ -95,7 +105,7 @@ func (r *rotation) add(one *probe) {
 // remove takes a trigger that has gone. Its function's likeness stays: a stop's trigger goes while it is checked, and if the
 // lens has fired it wrongly, that must be known when it comes back.
 func (r *rotation) remove(one *probe) {
-	if one.viewGas != 0 {
+	if !one.rotates {
 		return
 	}
 	of := functionOf(&one.Probe)
@@ -142,7 +152,10 @@ func (r *rotation) needsDirect(one *probe, byLens *chain.Answer) bool {
 
 // note takes a trigger's answer, which matters if it is of the direct kind and came through the lens.
 func (r *rotation) note(p *probes, one *probe, byLens *chain.Answer) {
-	if one.viewGas != 0 || one.direct {
+	if doubtful(byLens) || plainRevert(byLens) {
+		r.add(p, one)
+	}
+	if !one.rotates || one.direct {
 		return
 	}
 	before := one.revert
@@ -289,6 +302,7 @@ func (r *rotation) learn(p *probes, of function, shown likeness) {
 	r.functions[of] = shown
 	for _, one := range p.byDigest {
 		if one.viewGas == 0 && functionOf(&one.Probe) == of && (shown == unlike || one.revert != "") {
+			r.add(p, one)
 			p.setDirect(one, true)
 		}
 	}

@@ -155,6 +155,41 @@ func TestATriggerThatTheLensMisreadsIsReadDirectly(t *testing.T) {
 	}
 }
 
+func TestGuardedTriggersAreComparedOnlyOnceForEachFunction(t *testing.T) {
+	r := newLensRig(t, chain.Profile{}, 2000)
+	r.guarded = true
+	if r.seconds(99); !r.isSwept() || r.direct != 2 {
+		t.Errorf("100 s took %d direct reads", r.direct)
+	}
+	r.guarded, r.direct = false, 0
+	clear(r.told) // Each gets a plain order too.
+	if r.seconds(40); r.direct < 7*40 {
+		t.Errorf("beside plain orders, 40 s took %d direct reads", r.direct)
+	}
+}
+
+// An oracle may serve address zero and the guard, and not the lens.
+func TestAGuardedTriggerThatTheLensMisreadsIsReadDirectly(t *testing.T) {
+	for name, c := range map[string]struct {
+		misread func(*chain.Answer)
+		from    byte
+	}{
+		"one reverts":               {func(a *chain.Answer) { a.Status = chain.Reverted }, 19},
+		"one lacks gas":             {func(a *chain.Answer) { a.Status, a.Limit = chain.Reverted, chain.OutOfGas }, 19},
+		"all differ without a sign": {func(a *chain.Answer) { a.Data = make([]byte, 32) }, 0},
+	} {
+		r := newSharedLensRig(t, 20)
+		r.guarded, r.inLens = true, func(q *chain.Query, a *chain.Answer) {
+			if q.Call.Data[4] >= c.from {
+				c.misread(a)
+			}
+		}
+		if !r.seconds(2) {
+			t.Errorf("%s: it is still misread at the second block", name)
+		}
+	}
+}
+
 // A flag that is false for everyone looks the same both ways until the moment when it matters.
 func TestAFunctionThatHasDifferedWithNoSignStaysOutOfTheLens(t *testing.T) {
 	r := newSharedLensRig(t, 200)

@@ -85,7 +85,7 @@ func (l *Ledger) TakeBookChanges(chainID uint64, to *wire.BookChanges, count, by
 // tell adds one way of reading a watch to a message, and returns the bytes that it takes.
 func (t *triggers) tell(w *watch, updated bool, to *wire.BookChanges) int {
 	if orders := w.restingBy(updated); orders > 0 {
-		to.Watches = append(to.Watches, wire.Watch{Probe: w.probe, Orders: orders, Bounds: w.bounds(), Updated: updated})
+		to.Watches = append(to.Watches, wire.Watch{Probe: w.probe, Orders: orders, Bounds: w.bounds(), Updated: updated, Guarded: updated || w.plain == 0})
 		return probeSize(&w.probe)
 	}
 	// A revision of a call's only order gives it a new watch, which is listed later.

@@ -35,3 +35,20 @@ func TestATriggerThatAppendsIsReadAsItsOrdersWereAccepted(t *testing.T) {
 		}
 	})
 }
+
+func TestATriggerCallIsToldAsGuardedOnlyWhileNoPlainOrderRestsOnIt(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		trigger := &order.Condition{Probe: order.Probe{Data: []byte("read")}, Op: order.Eq}
+		for _, step := range []struct {
+			key           string
+			guarded, told bool
+		}{{"a", true, true}, {"b", false, false}, {"c", true, false}} {
+			r.accept(spec(step.key, func(s *order.Spec) { s.Trigger, s.Guarded = trigger, step.guarded }))
+			r.RetellBook(1)
+			var changes wire.BookChanges
+			if r.TakeBookChanges(1, &changes, 10, 1<<20); len(changes.Watches) != 1 || changes.Watches[0].Guarded != step.told {
+				r.Fatalf("after %s the changes are %+v", step.key, changes)
+			}
+		}
+	})
+}

@@ -56,6 +56,8 @@ type watch struct {
 	orders *btree.BTreeG[threshold]
 	// behindUpdate counts those of them that are read behind their source's update call.
 	behindUpdate int
+	// plain counts those of them that are not guarded.
+	plain int
 }
 
 type threshold struct {
@@ -151,6 +153,9 @@ func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
 	}
 	if place.updated {
 		w.behindUpdate += w.orders.Len() - before
+	}
+	if !o.Spec.Guarded {
+		w.plain += w.orders.Len() - before
 	}
 	t.changed(w)
 }
