@@ -84,8 +84,10 @@ type Follower struct {
 	// scanAt is when a block must next be read in full, and aheadAt when triggers may next be read far ahead of the blocks.
 	scanAt, aheadAt time.Duration
 	// waiting means that the last observation left its blocks to the next. cleared is the last that the answer to such a one cleared.
-	waiting  bool
-	cleared  uint64
+	waiting bool
+	cleared uint64
+	// watching means that the last observation left its blocks to a later one too, but read the triggers at its head.
+	watching bool
 	accounts accounts
 	balances balances
 	overhang overhang
@@ -100,7 +102,7 @@ func New(profile chain.Profile, source Source, partSize int) *Follower {
 
 // Tell takes the leader's answer to the last observation. It reports whether that got nowhere, so that the next should wait a moment.
 func (f *Follower) Tell(state *wire.ChainState) (stuck bool) {
-	stuck = !f.waiting && !f.fetching && f.state != nil && state.Chain.Cursor == f.state.Chain.Cursor && state.Next == f.toldNext
+	stuck = !f.waiting && !f.watching && !f.fetching && f.state != nil && state.Chain.Cursor == f.state.Chain.Cursor && state.Next == f.toldNext
 	f.state, f.toldNext, f.announced = state, state.Next, false
 	if f.waiting && state.Clear {
 		f.cleared = f.observed.Number
@@ -140,8 +142,17 @@ func (f *Follower) Due(head chain.Head, now time.Duration) bool {
 	}
 	// Each block is read again at most once for the triggers that no client has just given.
 	newTrigger := f.probes.unread && !f.repeated || f.probes.listing || f.probes.sweep.hasNews()
-	return head.BlockRef != cursor || newTrigger || f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained ||
-		f.agreement.ready() || len(f.covering.done)+len(f.balances.done) > 0 || now-f.observedAt >= idlePeriod
+	return !f.hasSeen(head) || newTrigger || f.needsWholePass() || now-f.observedAt >= idlePeriod
+}
+
+// hasSeen reports whether a head asks for no observation by itself.
+func (f *Follower) hasSeen(head chain.Head) bool {
+	return head.BlockRef == f.state.Chain.Cursor || f.watching && head.BlockRef == f.observed && f.mayOnlyWatch(f.skippable(head))
+}
+
+// needsWholePass reports whether anything but blocks and triggers is to be read or reported.
+func (f *Follower) needsWholePass() bool {
+	return f.state.Compare || f.state.Stopped || f.stateless || f.accounts.unexplained || f.agreement.ready() || len(f.covering.done)+len(f.balances.done) > 0
 }
 
 // Observe reads the chain up to head, or part of the way.
@@ -157,11 +168,17 @@ func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Durati
 	if len(headers) > 0 {
 		head = headers[len(headers)-1]
 	}
-	f.observedAt, f.observed, f.repeated = now, head.BlockRef, head.BlockRef == f.state.Chain.Cursor
+	f.repeated, f.watching = f.hasSeen(head), f.mayOnlyWatch(headers)
+	f.observedAt, f.observed = now, head.BlockRef
 	seen := &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}
 	seen.Suggested, seen.Covers = f.suggested(head.BlockRef, now), f.collectCovers()
 	if f.waiting {
 		return seen, nil // The answer will say whether an order has come meanwhile.
+	}
+	if f.watching {
+		seen.At = head.BlockRef
+		f.probes.read(ctx, f.source, seen, now)
+		return seen, nil
 	}
 	if f.state.Settled != nil {
 		return seen, f.findBase(ctx, head, seen)

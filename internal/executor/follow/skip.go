@@ -12,7 +12,8 @@ import (
 // reported from the headers that the endpoints have pushed, at the cost of one call for all of them.
 //
 // That call is wasted if a nonce has moved. So on a fast chain the follower first asks the leader: a block is cleared if, after
-// it was made, still no slot is open. Cleared blocks are gathered. Where a trigger cannot wait for that, it guesses.
+// it was made, still no slot is open. Cleared blocks are gathered. Where a trigger cannot wait for that, it guesses,
+// and for a few blocks at a time reads only the triggers.
 
 const (
 	// quietBlocks in a row must have had no receipt of ours before a guess, since one that fails costs a round trip.
@@ -21,6 +22,8 @@ const (
 	restBlocks = 64
 	// idleSpan is how much of a chain may go unreported while no order waits for it. The leader's patience is a second.
 	idleSpan = 750 * time.Millisecond
+	// watchSpan is that where triggers are read meanwhile, which may take long.
+	watchSpan = 500 * time.Millisecond
 	// scanPeriod is how often a block is read all the same, lest it show only at the next order that none can be.
 	scanPeriod = 30 * time.Second
 )
@@ -38,12 +41,26 @@ func (f *Follower) skippable(head chain.Head) []chain.Head {
 	return headers
 }
 
-// mayGather reports whether so many blocks may go unreported. Where finality takes seconds, an order would notice that.
+// mayGather reports whether so many blocks may go unreported.
 func (f *Follower) mayGather(blocks int) bool {
+	return time.Duration(max(blocks, 2))*f.profile.BlockTime <= idleSpan && f.noOrderNotices() && len(f.probes.byDigest) == 0
+}
+
+// mayOnlyWatch reports whether skippable headers may go unreported while the triggers are read at the last of them.
+func (f *Follower) mayOnlyWatch(headers []chain.Head) bool {
+	if len(headers) == 0 || len(f.probes.byDigest) == 0 || time.Duration(max(len(headers), 2))*f.profile.BlockTime > watchSpan {
+		return false
+	}
+	next := headers[len(headers)-1]
+	next.Number++ // If that must be read for its tips, all that are unreported would be read with it.
+	isPlain := f.quiet >= quietBlocks && !f.failed && f.state.Settled == nil && !f.needsWholePass()
+	return isPlain && f.noOrderNotices() && f.bids.StandsFor(next, &f.profile)
+}
+
+// noOrderNotices reports whether blocks may be reported late. Where finality takes seconds, an order would notice that.
+func (f *Follower) noOrderNotices() bool {
 	s := f.state
-	brief := time.Duration(max(blocks, 2))*f.profile.BlockTime <= idleSpan
-	noOrderNotices := s.Idle || s.Clear && !f.profile.SteadyFinality
-	return brief && noOrderNotices && !s.Compare && len(f.probes.byDigest) == 0
+	return (s.Idle || s.Clear && !f.profile.SteadyFinality) && !s.Compare
 }
 
 // worthSkipping returns the first of the skippable headers, as far as they are likely to have no receipt of ours.

@@ -26,6 +26,7 @@ type sequencer struct {
 	alone               bool
 	gasUsed             uint64
 	scans, fingerprints int
+	bids                []wire.Bid
 }
 
 func newSequencer(t *testing.T, chainID uint64) *sequencer {
@@ -64,7 +65,11 @@ func (s *sequencer) Headers(from uint64, last order.BlockRef) (headers []chain.H
 
 func (s *sequencer) BlocksSoFar(ctx context.Context, from uint64, count int, signers map[common.Address]bool) ([]wire.Block, int, error) {
 	s.scans += count
-	return s.rig.BlocksSoFar(ctx, from, count, signers)
+	blocks, agreed, err := s.rig.BlocksSoFar(ctx, from, count, signers)
+	for i := range blocks {
+		blocks[i].Load.Bids = s.bids
+	}
+	return blocks, agreed, err
 }
 
 func (s *sequencer) Read(_ context.Context, _ order.BlockRef, queries []chain.Query) []chain.Answer {
@@ -147,7 +152,8 @@ func TestBlocksAreGatheredOnlyWhileNothingWaitsForThem(t *testing.T) {
 		{name: "no order", blocks: "......", want: "3s 3s", steady: true, idle: true},
 		{name: "an order waits for quick finality", blocks: "...", want: "1s 1s 1s", steady: true},
 		{name: "between orders", blocks: "x..x.xx....x", want: "1 2s 1 1s 1 1 3s 1s 1"},
-		{name: "a trigger rests", blocks: "...", want: "1s 1s 1s", idle: true, trigger: true},
+		{name: "a trigger rests", blocks: "......", want: "3s 3s", idle: true, trigger: true},
+		{name: "a trigger rests, and an order waits for quick finality", blocks: "...", want: "1s 1s 1s", steady: true, trigger: true},
 	} {
 		s := newSequencer(t, arbitrum)
 		s.Follower = follow.New(chain.Profile{ID: arbitrum, BlockTime: 250 * time.Millisecond, SteadyFinality: c.steady}, s, follow.PartSize)
@@ -161,6 +167,36 @@ func TestBlocksAreGatheredOnlyWhileNothingWaitsForThem(t *testing.T) {
 		if got := strings.Join(s.play(c.blocks), " "); got != c.want {
 			t.Errorf("%s: it observed %q, want %q", c.name, got, c.want)
 		}
+	}
+}
+
+func TestTriggersAreReadAtEachBlockThatIsGathered(t *testing.T) {
+	s := newSequencer(t, arbitrum)
+	s.watch(prompt, 1)
+	s.state.Idle = true
+	for range 6 {
+		if seen := s.blocks(1); seen.At != ref(s.head) || len(seen.Readings) != 1 || s.fingerprints != min(len(seen.Blocks), 1) {
+			t.Fatalf("at block %d, %d fingerprints came with %+v", s.head, s.fingerprints, seen)
+		}
+	}
+	s.blocks(1)
+	head := chain.Head{BlockRef: ref(s.head)}
+	if stuck := s.Tell(new(s.state)); stuck || s.Due(head, s.now) {
+		t.Error("it does not simply wait for the next block")
+	}
+	s.state.Idle, s.state.Clear = false, false // The trigger has fired.
+	if s.Tell(new(s.state)); !s.Due(head, s.now) || len(must.Get(s.Observe(t.Context(), head, s.now)).Blocks) != 1 {
+		t.Error("the blocks do not follow at once")
+	}
+}
+
+func TestGatheringBesideTriggersReadsNoMoreBlocksForTheirTips(t *testing.T) {
+	s := newSequencer(t, 8453)
+	s.watch(prompt, 1)
+	s.state.Idle, s.gasUsed, s.bids = true, 20, []wire.Bid{{Gas: 20}}
+	s.blocks(12)
+	if s.blocks(48); s.scans != 4 || s.fingerprints > 24 {
+		t.Errorf("in 12 s it read %d blocks and %d fingerprints", s.scans, s.fingerprints)
 	}
 }
 

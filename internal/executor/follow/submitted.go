@@ -31,5 +31,5 @@ func (f *Follower) Pause() time.Duration {
 // fetchesFirst reports whether to ask for new triggers before anything is read. A new block goes first, and so does the read
 // after each fetch, since the answer to those brings them too.
 func (f *Follower) fetchesFirst(head chain.Head) bool {
-	return f.announced && !f.fetching && head.BlockRef == f.state.Chain.Cursor
+	return f.announced && !f.fetching && f.hasSeen(head)
 }
