@@ -12,8 +12,8 @@ import (
 // These are what docs/chains.md gives as the cost of each kind of work. journal/cheap-following.md holds them against measurements.
 const (
 	month = 30 * 24 * time.Hour
-	// Resting triggers are swept so many to a call, with a canary, once in a period.
-	triggersPerCall, sweepPeriod = 500, 6 * time.Second
+	// Resting triggers are swept so many to a call, once in a period. Each endpoint gets a canary beside them in each canaryPeriod.
+	triggersPerCall, sweepPeriod, canaryPeriod = 500, 6 * time.Second, 10 * time.Second
 	// loneOrderCalls is what each endpoint is asked for an order that gives no gas limit, and shares its check with no other.
 	loneOrderCalls = 10
 )
@@ -41,7 +41,8 @@ func (w workload) expenses() []expense {
 	blockReads := float64(w.shards*min(w.endpoints, 2)) / w.blockTime.Seconds()
 	add(&blocks, blockReads, "eth_getBlockReceipts")
 	if w.triggers > 0 {
-		add(&triggers, 2*blockReads+2*math.Floor(float64(w.triggers)/triggersPerCall)/sweepPeriod.Seconds(), "eth_call")
+		sweeps := math.Floor(float64(w.triggers)/triggersPerCall) / sweepPeriod.Seconds()
+		add(&triggers, blockReads+sweeps+float64(w.endpoints)/canaryPeriod.Seconds(), "eth_call")
 	}
 	add(&orders, w.ordersPerSecond*float64(w.endpoints*loneOrderCalls), "eth_call")
 	add(&orders, w.ordersPerSecond, "eth_sendRawTransaction")

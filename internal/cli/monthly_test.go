@@ -10,7 +10,7 @@ func TestAMonthsCallsGrowWithTheBookTheRateAndTheShards(t *testing.T) {
 	for w, lines := range map[workload][]string{
 		{2 * time.Second, 1, 2, 0, 0}:      {"following\t2.6 million calls\t1296 million units", "triggers\t0.0", "orders\t0.0", "in all\t2.6"},
 		{2 * time.Second, 3, 1, 0, 0}:      {"following\t3.9"},
-		{2 * time.Second, 1, 2, 30_000, 0}: {"triggers\t57.0", "in all\t59.6"},
+		{2 * time.Second, 1, 2, 30_000, 0}: {"triggers\t29.0", "in all\t31.6"},
 		{2 * time.Second, 1, 2, 0, 0.5}:    {"With 0.5 orders", "orders\t28.5"},
 	} {
 		var out strings.Builder
