@@ -11,8 +11,12 @@ import (
 // What is watched at every block is agreed once the two quickest endpoints have answered, so a third's answer is paid for and seldom used.
 // See journal/cheap-triggers.md.
 
-// allWatchPeriod is how often a block is watched on every endpoint all the same. That times the others, and shows their lies.
-const allWatchPeriod = 3 * time.Second
+const (
+	// allWatchPeriod is how often a block is watched on every endpoint all the same. That times the others, and shows their lies.
+	allWatchPeriod = 3 * time.Second
+	// maxPairPatience is the most that a stop may lose when one of the two hangs.
+	maxPairPatience = 300 * time.Millisecond
+)
 
 // leaveToPair leaves a read of triggers or of a fingerprint to the two quickest endpoints, unless a third would then be too late to stand in.
 func (p *Part) leaveToPair(now time.Time) {
@@ -31,7 +35,7 @@ func (p *Part) leaveToPair(now time.Time) {
 	slices.SortStableFunc(ready, func(a, b *Endpoint) int {
 		return cmp.Or(falseFirst(a.Budget.overdrawn(now), b.Budget.overdrawn(now)), cmp.Compare(a.pace(Queries), b.pace(Queries)))
 	})
-	if patience := max(ready[0].usual(Queries), ready[1].usual(Queries)) + 2*near; patience < triggerPatience {
+	if patience := max(ready[0].usual(Queries), ready[1].usual(Queries)) + 2*near; patience <= maxPairPatience {
 		p.leaveTo(ready[:2], patience)
 	}
 }
