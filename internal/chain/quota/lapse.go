@@ -49,7 +49,7 @@ func (e *estimate) review(round tally, held demand, lasted time.Duration, now ti
 	isDoubted := e.onTrial && afterCalm && e.phase == watching && round.refused == 0
 	switch {
 	case e.grown(now) == 0, l.hasCome() && l.excess > most*window.Seconds():
-		e.found, e.lapse = 0, lapse{}
+		e.found, e.lapse = 0, lapse{neededAt: l.neededAt}
 	case l.hasCome() && round.refused > 0:
 		isProved := afterCalm && l.boost > 1
 		e.foundAt, e.onTrial, l.boost = now, e.onTrial && !isProved, 0

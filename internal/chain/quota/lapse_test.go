@@ -33,6 +33,23 @@ func burstAfterStrays(follows, share float64) float64 {
 }
 
 // The first fix of bug 477 broke this.
+// Bug 633. Executors have no share yet in the round after a first limit is found, so none may say that an order waits.
+func TestAFirstLimitDoesNotLapseAsItIsFound(t *testing.T) {
+	var e estimate
+	now := time.Unix(1, 0)
+	round := func(seen tally) {
+		now = now.Add(roundPeriod)
+		e.review(seen, demand{}, roundPeriod, now)
+		e.add(seen, 1, now)
+	}
+	for i := 0; i < 100 && e.phase != easing; i++ {
+		round(tally{through: 1000, refused: 1000})
+	}
+	if round(tally{through: 100}); e.phase != easing || e.lapse.hasCome() {
+		t.Errorf("a round after its last refusal, it is %+v", e)
+	}
+}
+
 func TestStrayRefusalsOfAFewCallsSlowNoLaterBurst(t *testing.T) {
 	if got, usual := burstAfterStrays(260, 0.65), burstAfterStrays(260, 0); got < usual/2 {
 		t.Errorf("a burst gets %.0f units a second, and not %.0f", got, usual)
