@@ -42,10 +42,10 @@ func (l lensCall) mayTestInside(e *remote) bool {
 // again beside overridesCanary. One that got no answer is not, since it may have been too much for the endpoint.
 func (c *Client) queryTestedInside(ctx context.Context, e *remote, at order.BlockRef, call lensCall, answers []chain.Answer) (unreached []glance, settled bool, err error) {
 	tested := slices.Concat(glancesOf(&chain.Query{Call: hashCanary.query(at).Call, Words: 1, ViewGas: canaryGas}, 0), call)
-	told, err := c.query(ctx, e, at, []*chain.Query{lensCall(tested).query()}, nil)
+	told, err := c.query(ctx, e, at, []*chain.Query{tested.query()}, nil)
 	whole, digest := &told[0], sha256.Sum256(at.Hash[:])
 	if whole.Status == chain.Answered {
-		sight, malformed := lensCall(tested).reading().Decode(whole.Data)
+		sight, malformed := tested.reading().Decode(whole.Data)
 		if malformed == nil && sight.Views[0].Outcome == contracts.Succeeded && bytes.Equal(sight.Views[0].Data, digest[:]) {
 			return call.enterViews(sight.Views[1:], answers), true, err
 		}

@@ -268,30 +268,7 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 		if room < r.partSize {
 			continue
 		}
-		var byTurn turnLists
-		behind := r.behind(p.now)
-		take := func(most int, next func() []*probe) {
-			for most > 0 {
-				some := next()
-				if len(some) == 0 || len(some) > room {
-					return
-				}
-				most, room = most-len(some), room-len(some)
-				for _, one := range some {
-					one.leaveSweep()
-					if turn, needed := p.nextRead(one, seen); needed {
-						one.sweptAt, byTurn[turn] = seen.At, append(byTurn[turn], one)
-					}
-				}
-			}
-		}
-		due := func() []*probe { return r.nextDue(&byTurn, r == &p.sweep.inLens && !behind, p.now) }
-		take((room+duePart-1)/duePart, due)
-		take(room, r.nextHurried)
-		take(room, due)
-		if behind {
-			byTurn = byTurn.inFullParts(r.partSize)
-		}
+		byTurn := p.takeReads(r, room, seen)
 		if r == &p.sweep.inLens {
 			p.sweep.ration(&byTurn, p.now)
 		}
@@ -301,6 +278,34 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 			}
 		}
 	}
+}
+
+// takeReads takes up to room probes out of a round, for their reads.
+func (p *probes) takeReads(r *round, room int, seen *wire.Observation) (byTurn turnLists) {
+	behind := r.behind(p.now)
+	take := func(most int, next func() []*probe) {
+		for most > 0 {
+			some := next()
+			if len(some) == 0 || len(some) > room {
+				return
+			}
+			most, room = most-len(some), room-len(some)
+			for _, one := range some {
+				one.leaveSweep()
+				if turn, needed := p.nextRead(one, seen); needed {
+					one.sweptAt, byTurn[turn] = seen.At, append(byTurn[turn], one)
+				}
+			}
+		}
+	}
+	due := func() []*probe { return r.nextDue(&byTurn, r == &p.sweep.inLens && !behind, p.now) }
+	take((room+duePart-1)/duePart, due)
+	take(room, r.nextHurried)
+	take(room, due)
+	if behind {
+		byTurn = byTurn.inFullParts(r.partSize)
+	}
+	return byTurn
 }
 
 func (r *round) nextHurried() []*probe {
