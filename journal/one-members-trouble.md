@@ -20,6 +20,25 @@ A member that fails changes no state, so each at the head is checked as if it st
 If one at the head does run, the others behind it may fail in company again. The most often failed stand first, and after three such checks an order rides alone. Orders that all exclude each other therefore take two rounds more than they did.
 Members with other feeds never follow one at the head, since its update is made even if it fails.
 
+## A rebound
+
+While the price was back above the stops, a quarter of the lanes checked queued stops as fast as they could, only to read the same prices. That was 0.11 calls an order. These runs are without gas limits, under the second guard and [the gas window](pacing-carriers.md).
+
+| Option | Stops checked in the first rebound | p99 | Calls an order |
+|---|---|---|---|
+| Each has its own check. | 2,780 | 13.7 s | 0.61 |
+| A false trigger that two endpoints agree on also sends back each queued stop that needs as large a move of the same value. | 2,090 | 14.1 s | 0.55 |
+| And failing orders then wait for the next block, or 250 ms. A carrier's two runs had become one call by then, which saves about 0.1 by itself. | 1,590 | 14.0 s | 0.43 |
+
+It saved less than I expected, since a carrier is filled from one market, and so reads few prices. It may cost time: a stop that rests needs the follower to fire it again, while one that stayed queued is checked on the very block of the fall. It gains most where checks are scarce. In a scripted case with one key, a stop whose trigger still held stood behind 1,500 whose triggers did not. It confirmed after 3 simulations, and before after 316.
+
+The verdict does not carry the value, so the rule goes by the failed stop's threshold. Nothing is inferred from a view that reverts, from fetched bytes, or behind a member that ran. Plain stops have no books, and are still checked one by one.
+
+| Not chosen | Why |
+|---|---|
+| Have the follower go on reading the triggers of queued stops | It would read through every cascade, to serve the few that rebound. |
+| Believe a false trigger behind another member | That member may have moved the price, which is [bug 251](bug-251-stops-in-company.md). |
+
 ## A cancellation
 
 A carrier that got its no-op for another member's sake already cost no try. But two such losses sent an order alone. Now they only halve its company, each time. Two carriers that stuck still send it alone, since those do cost tries.

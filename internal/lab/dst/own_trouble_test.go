@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func TestMembersThatFailBehindOthersAreCheckedAgainTogether(t *testing.T) {
@@ -60,4 +61,34 @@ func TestEachCancellationHalvesTheOthersCompanyAndCostsThemNoTry(t *testing.T) {
 		c.shunned = nil
 		w.confirms(sound...)
 	}, guarded, roomy)
+}
+
+func TestAReboundSendsQueuedStopsBackToRestWithFewChecks(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stops := make([]*order.Spec, 1500)
+		for i := range stops {
+			stops[i] = w.newOrder(c, 0)
+			stops[i].Trigger, stops[i].GasLimit = priceIs(order.Lt, -int64(i%10)), tradeGas
+		}
+		near := w.newOrder(c, 0)
+		near.Trigger = priceIs(order.Lt, 2)
+		w.submit(stops...)
+		w.submit(near)
+		w.configure(wire.Configure{Lane: order.LaneID{ChainID: c.ID}, Mode: order.Paused})
+		c.price = -20
+		w.awaitState(order.Queued, stops...)
+		c.price = 1
+		w.run(time.Second)
+		before := w.counts["carriers simulated"]
+		w.resume(c)
+		w.confirms(near)
+		runs, resting := w.counts["carriers simulated"]-before, count(stops, func(s *order.Spec) bool { return w.order(s).State == order.Waiting })
+		require(resting == len(stops) && runs < 10, "%d rest again, after %d simulations", resting, runs)
+		require(w.order(near).LastCheck == nil, "a stop whose trigger still held was sent back: %v", w.order(near).LastCheck)
+		for _, stop := range stops[100:] {
+			w.cancel(stop.Key)
+		}
+		c.price = -20
+		w.confirms(stops[:100]...)
+	}, guarded, func(w *world) { w.inFlight = 2 })
 }

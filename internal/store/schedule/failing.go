@@ -69,6 +69,7 @@ type failingLine struct {
 	let     [order.Priorities]*Ticket
 	count   uint64
 	streaks map[orderKind]streak
+	rebound rebound
 }
 
 func newFailingLine() failingLine {
@@ -151,7 +152,7 @@ func (s *Scheduler) letEarned(c *Chain) {
 // letIdle readies a batch of them if lanes have nothing else to do, and reports whether it did. Lanes that wait for the next
 // batch's time are not idle: failing orders are the oldest, and would fill every batch ahead of those that are ready.
 func (s *Scheduler) letIdle(c *Chain) bool {
-	if c.failing.waiting.Len() == 0 || c.ready() > 0 && c.pacedUntil() > s.now.Monotonic {
+	if c.failing.waiting.Len() == 0 || c.awaitsNextBlock(s.now.Monotonic) || c.ready() > 0 && c.pacedUntil() > s.now.Monotonic {
 		return false
 	}
 	busy, room := 0, 0

@@ -106,6 +106,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 		}
 		t.finding, t.refusal = nil, nil
 	}
+	s.restAlong(verdicts, &r)
 	s.propose(ln, r)
 }
 
