@@ -77,6 +77,12 @@ func (w *world) burst(c *modelChain) int {
 	return w.largestCompany(specs)
 }
 
+// usualCompany is that of a second burst. A first one's carriers are sized by a guess of their gas.
+func (w *world) usualCompany(c *modelChain) int {
+	w.burst(c)
+	return w.burst(c)
+}
+
 // Bug 505.
 func TestOrdersDoNotExpireOnAChainThatTakesOnlySmallCarriers(t *testing.T) {
 	limits := map[string]func(*transaction) bool{
@@ -115,7 +121,7 @@ func TestOrdersDoNotExpireOnAChainThatTakesOnlySmallCarriers(t *testing.T) {
 
 func TestALearntSizeHoldsAndThenGrowsBack(t *testing.T) {
 	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
-		usual := w.burst(c)
+		usual := w.usualCompany(c)
 		c.shunned = func(tx *transaction) bool { return membersOf(tx) > usual*2/3 }
 		w.burst(c)
 		w.run(15 * time.Second) // Only what was learnt is left.
@@ -144,7 +150,7 @@ func TestOtherTroubleTeachesNoSize(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
-				usual := w.burst(c)
+				usual := w.usualCompany(c)
 				specs := w.submitPlain(c, 400)
 				trouble(w, c, specs)
 				w.run(21 * time.Second)
@@ -209,7 +215,8 @@ func TestBlocksThatComeInABurstGiveNoCarrierItsNoop(t *testing.T) {
 // Bug 616.
 func TestACarrierThatAReorgHasUndoneTeachesNoSize(t *testing.T) {
 	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
-		usual, from := w.burst(c), c.head.Number
+		usual := w.usualCompany(c)
+		from := c.head.Number
 		specs := w.submitPlain(c, 10)
 		w.awaitState(order.Included, specs...)
 		undone := w.seats(specs[len(specs)-1])[0].carrier.slot
@@ -220,6 +227,20 @@ func TestACarrierThatAReorgHasUndoneTeachesNoSize(t *testing.T) {
 		w.run(10 * time.Second)
 		c.shunned = nil
 		after := w.burst(c)
-		require(after > usual*2/3, "carriers had %d members, and now have %d", usual, after)
+		require(after > usual/2, "carriers had %d members, and now have %d", usual, after)
+	}, guarded, roomy, withKeys(maxKeys))
+}
+
+// Bug 616. The halves are mined only since they offer more.
+func TestACarrierThatTippedTooLittleTeachesNoSize(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		first := w.burst(c)
+		specs := w.submitPlain(c, 400)
+		c.tipFloor = 3 * usualTip
+		w.run(21 * time.Second)
+		c.calm()
+		w.confirms(specs...)
+		after := w.burst(c)
+		require(after > first/2, "carriers had %d members, and now have %d", first, after)
 	}, guarded, roomy, withKeys(maxKeys))
 }

@@ -57,7 +57,10 @@ type sizes struct {
 // misfit is a carrier that may be too large.
 type misfit struct {
 	size
+	id           order.ID
 	since, until time.Duration
+	// tip is the most at which a block has left it out. Members that are mined at more show nothing of its size.
+	tip uint64
 	// unmined are its members that no smaller carrier has brought into a block yet.
 	unmined map[order.ID]bool
 }
@@ -101,6 +104,9 @@ func (s *sizes) mined(carrier *order.Order, now time.Duration) {
 		if now >= f.until {
 			return true
 		}
+		if carrier.Newest().Fees.Tip > f.tip {
+			return false
+		}
 		for i := range members {
 			delete(f.unmined, members[i].Order)
 		}
@@ -133,15 +139,28 @@ func (ln *Lane) BlocksSinceMove() int {
 // NoteMisfit takes a carrier of several members, which blocks that had room for it have left out.
 func (c *Chain) NoteMisfit(carrier *order.Order, now time.Duration) {
 	s := &c.carrying.sizes
+	if i := slices.IndexFunc(s.misfits, func(f misfit) bool { return f.id == carrier.ID }); i >= 0 {
+		s.misfits[i].tip = c.ignoredTip(carrier)
+	}
 	if s.noted[carrier.Signer] == carrier.ID {
 		return
 	}
 	s.noted[carrier.Signer] = carrier.ID
 	f := misfit{size: sizeOf(carrier), since: now, until: now + max(misfitLasts, misfitBlocks*c.profile.BlockTime), unmined: map[order.ID]bool{}}
+	f.id, f.tip = carrier.ID, c.ignoredTip(carrier)
 	for i := range carrier.Manifest.Members {
 		f.unmined[carrier.Manifest.Members[i].Order] = true
 	}
 	s.misfits = append(slices.DeleteFunc(s.misfits, func(old misfit) bool { return now >= old.until }), f)
+}
+
+func (c *Chain) ignoredTip(carrier *order.Order) (tip uint64) {
+	for i := range carrier.Attempts {
+		if call := &carrier.Attempts[i]; i == 0 || call.Checked.Number < c.state.Cursor.Number {
+			tip = max(tip, call.Fees.Tip)
+		}
+	}
+	return tip
 }
 
 // SizesDue reports whether it is time to look at the unmined carriers again.
