@@ -68,6 +68,8 @@ type SubjectCounts struct {
 // WatchList is the reply of GET /v1/watches.
 type WatchList struct {
 	Watches []Watch `json:"watches"`
+	// Position changes with each change of a watch. A change that gives it is made only while it is current.
+	Position string `json:"position"`
 }
 
 // Subject is what a watch's events name, with what the watch has made of its resolver's last answer.
@@ -163,20 +165,29 @@ func (c *Client) PreviewWatch(ctx context.Context, input PreviewInput) (*Preview
 	return &preview, nil
 }
 
+// changeWatches sends a position, so that no try of it, however late, undoes a later change.
+func changeWatches[T any](ctx context.Context, c *Client, verb string, content any) (*T, error) {
+	list, err := c.Watches(ctx)
+	if err != nil {
+		return nil, verdict(err, false)
+	}
+	return change[T](ctx, c, http.MethodPost, "/v1/watches/"+verb+"?position="+url.QueryEscape(list.Position), content)
+}
+
 // AddWatch is safe to repeat. The error is ErrConflict if the name has another definition.
 func (c *Client) AddWatch(ctx context.Context, definition WatchDefinition) (*Watch, error) {
-	return change[Watch](ctx, c, http.MethodPost, "/v1/watches/add", definition)
+	return changeWatches[Watch](ctx, c, "add", definition)
 }
 
 // ChangeWatch replaces a watch's definition, and is safe to repeat. Each run then waits for an answer under the new one.
 func (c *Client) ChangeWatch(ctx context.Context, definition WatchDefinition) (*Watch, error) {
-	return change[Watch](ctx, c, http.MethodPost, "/v1/watches/change", definition)
+	return changeWatches[Watch](ctx, c, "change", definition)
 }
 
 // RemoveWatch cancels a watch's runs, and forgets its subjects. A run that is signed may still be mined.
 // It returns the watches that are left. IsNotFound holds for the error if there was none of that name.
 func (c *Client) RemoveWatch(ctx context.Context, name string) (*WatchList, error) {
-	return change[WatchList](ctx, c, http.MethodPost, "/v1/watches/remove", RemoveInput{Name: name})
+	return changeWatches[WatchList](ctx, c, "remove", RemoveInput{Name: name})
 }
 
 // RemoveInput is the body of POST /v1/watches/remove.

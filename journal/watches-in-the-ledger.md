@@ -34,6 +34,7 @@ The leader asks the same pure function whether an answer would change anything, 
 | Runs that fail unsigned | Pauses of their own, from 1 s to 5 minutes | Without them, an order with no trigger whose call reverts makes a key at each round trip. |
 | A new version at `max_runs` | It takes the place of the subject's old run, which is cancelled early. So does a thirteenth open run. | Dust would otherwise take the place of any loan that moves. After a reorg the old version just gets another run. |
 | Removing a watch | No run gets a new try from that entry on, and all are cancelled, 2,048 subjects to an entry | Suspending them needs suspensions, which do not exist. Nothing is lost: adding the watch again arms each version that has not traded. |
+| A command that is delayed, as by a paused executor | It carries the position that each shard had, and changes nothing at another | Without that, a late copy of `add` would bring back a watch that has been removed, and trade. |
 | A second watch on the same contract and resolver | Refused | Its sets have another tag, so each version would trade twice. |
 
 ## Evidence
@@ -71,8 +72,7 @@ The first build also resolved each subject when its trade was mined, when that w
 ## Not built
 
 - **Suspensions.** Removal cancels.
-- **The page** shows no watch.
-- **A change of every shard at once.** Each has its own copy. A change that reached only some is answered as unknown, and the watch shows which shard differs. A request that is delayed past a later one would undo it.
+- **A change of every shard at once.** Each has its own copy. A change that reached only some is answered as unknown, and the watch shows which shard differs.
 - **A run that traded only in a lost history** has no order until someone reads its key, and no event before then. Its version is shown as traded.
 - **A restore brings back the backup's definitions,** also of a watch that was removed since. The recovery leaves the chain paused, and an operator must look.
 - **A subject that opens again without a log,** after a day closed, is not found. From 400,000 subjects a shard keeps no closed ones, so a reorged closing may be missed too. At 500,000 it drops new ones, with a warning, and `watch change` reads the logs again.

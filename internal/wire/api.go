@@ -262,6 +262,8 @@ type Overview struct {
 	BackedUp LogPlace
 	// Watches is sorted by name.
 	Watches []WatchView
+	// WatchesAt changes with each change of a definition.
+	WatchesAt uint64
 }
 
 // StoreView is one voter.

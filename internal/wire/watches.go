@@ -122,6 +122,8 @@ type WatchChange struct {
 	To *order.Watch
 	// Replaces means that the watch must exist. Otherwise it must not, unless it is the same already.
 	Replaces bool
+	// At, unless nil, is the only Overview.WatchesAt at which it changes anything. So a copy that was delayed undoes no later change.
+	At *uint64
 }
 
 // WatchQuery reads a watch's subjects. It is answered with Subjects and More, and the newest runs of one Subject in Orders.

@@ -9163,8 +9163,8 @@ func (z *OutsideTx) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendString(o, z.Leader)
 	o = msgp.AppendUint64(o, z.Term)
@@ -9244,6 +9244,7 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.WatchesAt)
 	return
 }
 
@@ -9571,6 +9572,14 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.WatchesAt, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "WatchesAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9617,6 +9626,7 @@ func (z *Overview) Msgsize() (s int) {
 	for za0009 := range z.Watches {
 		s += z.Watches[za0009].Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 
@@ -19573,8 +19583,8 @@ func (z *Watch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WatchChange) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Name)
 	if z.To == nil {
 		o = msgp.AppendNil(o)
@@ -19586,6 +19596,11 @@ func (z *WatchChange) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Replaces)
+	if z.At == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.At)
+	}
 	return
 }
 
@@ -19633,6 +19648,25 @@ func (z *WatchChange) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.At = nil
+		} else {
+			if z.At == nil {
+				z.At = new(uint64)
+			}
+			*z.At, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "At")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19654,6 +19688,11 @@ func (z *WatchChange) Msgsize() (s int) {
 		s += z.To.Msgsize()
 	}
 	s += msgp.BoolSize
+	if z.At == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
 	return
 }
 

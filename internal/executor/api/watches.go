@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -78,12 +80,50 @@ func (s *server) askOfWatch(shard *storeclient.Shard, name string, send func() (
 	}
 }
 
+// A position has each shard's Overview.WatchesAt, with dots between them. That of a shard which did not answer is empty.
+
+func watchListOf(overviews []*wire.Overview) client.WatchList {
+	parts := make([]string, len(overviews))
+	for shard, overview := range overviews {
+		if overview != nil {
+			parts[shard] = strconv.FormatUint(overview.WatchesAt, 10)
+		}
+	}
+	return client.WatchList{Watches: watchesOf(overviews), Position: strings.Join(parts, ".")}
+}
+
+// watchesPosition returns the query's, with nil for each shard that it lacks.
+func (x *exchange) watchesPosition(shards int) ([]*uint64, *client.Problem) {
+	at := make([]*uint64, shards)
+	if !x.query.Has("position") {
+		return at, nil
+	}
+	parts := strings.Split(x.query.Get("position"), ".")
+	for shard, part := range parts {
+		number, err := strconv.ParseUint(part, 10, 64)
+		if len(parts) != shards || err != nil && part != "" {
+			return nil, fieldProblem(client.CodeInvalidField, "position", "must be one that GET /v1/watches gave")
+		} else if err == nil {
+			at[shard] = &number
+		}
+	}
+	return at, nil
+}
+
 // changeEverywhere returns each shard's overview after a change. One that had no such watch to remove gives none.
 func (s *server) changeEverywhere(x *exchange, change *wire.WatchChange) ([]*wire.Overview, *client.Problem) {
+	at, refusal := x.watchesPosition(len(s.Store.Shards))
+	if refusal != nil {
+		return nil, refusal
+	}
 	overviews, unsure := make([]*wire.Overview, len(s.Store.Shards)), make([]bool, len(s.Store.Shards))
 	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
 		reply, refusal := s.askOfWatch(shard, change.Name, func() (reply *wire.Reply, refusal *client.Problem) {
-			reply, unsure[shard.Number], refusal = x.change(shard, wire.Request{Watch: change})
+			own := *change
+			if own.At = at[shard.Number]; own.At == nil && x.query.Has("position") {
+				return nil, problem(client.CodeUnavailable, "shard %d did not answer when this position was taken", shard.Number)
+			}
+			reply, unsure[shard.Number], refusal = x.change(shard, wire.Request{Watch: &own})
 			return reply, refusal
 		})
 		if refusal == nil {
@@ -95,12 +135,12 @@ func (s *server) changeEverywhere(x *exchange, change *wire.WatchChange) ([]*wir
 	if change.To == nil && changed {
 		refusals = slices.DeleteFunc(refusals, func(p *client.Problem) bool { return p != nil && p.Code == client.CodeNotFound })
 	}
-	refusal := cmp.Or(refusals...)
+	refusal = cmp.Or(refusals...)
 	if changed {
 		s.Node.Log.Info("watch changed", "by", x.token.Name, "watch", change.Name, "removed", change.To == nil, "everywhere", refusal == nil)
 	}
 	if refusal != nil && changed {
-		return nil, problem(client.CodeOutcomeUnknown, "only some shards may have the change (%s); send the same request again, to any executor", refusal.Detail)
+		return nil, problem(client.CodeOutcomeUnknown, "only some shards may have the change (%s); make the same change again, through any executor", refusal.Detail)
 	}
 	return overviews, refusal
 }
@@ -139,7 +179,7 @@ func (s *server) removeWatch(x *exchange) *client.Problem {
 		return refusal
 	}
 	overviews, _ := overviewsOf(x.request.Context(), s.Store.Shards) // A watch shows which shards are silent.
-	x.sendValue(client.WatchList{Watches: watchesOf(overviews)})
+	x.sendValue(watchListOf(overviews))
 	return nil
 }
 
@@ -152,7 +192,7 @@ func (s *server) watches(x *exchange) *client.Problem {
 	if name := x.request.PathValue("name"); name != "" {
 		return sendWatch(x, overviews, name)
 	}
-	x.sendValue(client.WatchList{Watches: watchesOf(overviews)})
+	x.sendValue(watchListOf(overviews))
 	return nil
 }
 

@@ -206,3 +206,18 @@ func TestAClientIsToldThatARunsKeyIsNotItsOwn(t *testing.T) {
 	r.expect("POST /v1/orders", bodyOf(client.Request{Key: key, ChainID: 9001, To: common.HexToAddress(contract)}), http.StatusForbidden, client.CodeForbidden)
 	r.expect("POST /v1/orders/"+key+"/cancel", "", http.StatusForbidden, client.CodeForbidden)
 }
+
+func TestEachShardIsGivenItsPartOfAPosition(t *testing.T) {
+	r := watchRig(t, 8, func(shard int, request *wire.Request) *wire.Reply {
+		if at := request.Watch.At; at == nil || *at != uint64(5+shard) {
+			return &wire.Reply{Problem: wire.Denied, Detail: "moved on"}
+		}
+		return savedWatch(shard, request)
+	})
+	r.expect("POST /v1/watches/add?position=5.6", bodyOf(loans()), http.StatusOK, "")
+	r.expect("POST /v1/watches/add?position=5.", bodyOf(loans()), http.StatusGatewayTimeout, client.CodeOutcomeUnknown)
+	r.expect("POST /v1/watches/add?position=5", bodyOf(loans()), http.StatusBadRequest, client.CodeInvalidField)
+	if _, err := r.client().AddWatch(t.Context(), loans()); !errors.Is(err, client.ErrConflict) { // It reads 0.0.
+		t.Errorf("got %v", err)
+	}
+}

@@ -31,11 +31,14 @@ var (
 	errWatchReshaped = errors.New("a watch cannot change its chain, or the number of words in its subjects")
 	errManyWatches   = errors.New("the shard has as many watches as it may")
 	errTwinWatch     = errors.New("another watch has the same contract and resolver, and would trade each version a second time")
+	errWatchesMoved  = errors.New("a watch has been changed since this request was made, so it did nothing")
 	errWatchTooEarly = errors.New("watches need version 8, which `kestrel upgrade` raises the cluster to")
 )
 
 type watches struct {
 	byName btree.Map[string, *Watch]
+	// changedIn is the index of the entry that last changed a definition.
+	changedIn uint64
 	// subjects counts those of all watches.
 	subjects int
 	// live counts the runs that are open and unmined, by their watch's name.
@@ -89,6 +92,9 @@ func (l *Ledger) Watch(name string) *Watch { return l.watches.named(name) }
 
 // Watches returns them all, by name.
 func (l *Ledger) Watches() []*Watch { return l.watches.byName.Values() }
+
+// WatchesAt returns what a wire.WatchChange's At is compared with.
+func (l *Ledger) WatchesAt() uint64 { return l.watches.changedIn }
 
 // HasWatches reports whether there is any.
 func (l *Ledger) HasWatches() bool { return l.watches.byName.Len() > 0 }
@@ -168,26 +174,39 @@ func (l *Ledger) BarToWatch(change *wire.WatchChange) error {
 
 // changeWatch begins a new generation. No run is signed from then on, unless an answer of that generation arms it again.
 func (l *Ledger) changeWatch(change *wire.WatchChange) error {
+	isLate := change.At != nil && *change.At != l.watches.changedIn
 	if err := l.BarToWatch(change); err != nil {
+		if errors.Is(err, ErrNoWatch) && change.To == nil && !isLate { // The request that adds it may yet come.
+			l.passWatchesAt()
+		}
 		return err
 	}
 	w, to := l.Watch(change.Name), change.To
+	isSame := w != nil && (to == nil && w.Removing || to != nil && to.Equal(w.Watch))
 	switch {
+	case isSame && (isLate || !change.Replaces || w.Dropped == 0): // Otherwise it asks for the logs to be read again.
+		return nil
+	case isLate:
+		return errWatchesMoved
 	case w == nil:
 		w = &Watch{watchRecord: watchRecord{Watch: to, Next: to.FromBlock}}
 		l.watches.byName.Set(to.Name, w)
 	case to == nil:
 		w.Removing = true
-	case to.Equal(w.Watch) && (w.Dropped == 0 || !change.Replaces):
-		return nil
 	case !to.ReadsAs(w.Watch) || w.Dropped > 0:
 		w.Watch, w.Next, w.Dropped = to, to.FromBlock, 0
 	default:
 		w.Watch = to
 	}
 	w.Generation, w.Changed = l.meta.Applied, order.Change{By: l.by, At: l.now}
+	l.passWatchesAt()
 	l.putWatch(w)
 	return nil
+}
+
+func (l *Ledger) passWatchesAt() {
+	l.watches.changedIn = l.meta.Applied
+	l.noteWatchRow(changedInRow, l.meta.Applied)
 }
 
 // removing returns the first watch that is being removed, or nil.

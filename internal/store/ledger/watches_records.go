@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -13,6 +14,9 @@ import (
 
 // tableWatches holds a watch's name → its watchRecord, and that name, a zero byte and a subject → its subject.Record.
 const tableWatches = 'n'
+
+// changedInRow holds watches.changedIn, which outlasts the last watch. No watch has this name.
+const changedInRow = ""
 
 // watchRecord is stored on disk. A field is only ever added at its end.
 type watchRecord struct {
@@ -31,7 +35,10 @@ func (ws *watches) load(disk Disk) {
 	*ws = watches{live: map[string]int{}, unsaved: map[string]struct{}{}}
 	for key, value := range scanTable(disk, tableWatches) {
 		name, s, isSubject := bytes.Cut(key[1:], []byte{0})
-		if !isSubject {
+		if string(name) == changedInRow {
+			ws.changedIn = lastNumber(value)
+			continue
+		} else if !isSubject {
 			w := new(Watch)
 			mustDecode(value, &w.watchRecord)
 			ws.byName.Set(string(name), w)
@@ -47,9 +54,12 @@ func (cp *Checkpoint) takeWatches(ws *watches) {
 	for row := range ws.unsaved {
 		var value []byte
 		name, s, isSubject := strings.Cut(row, "\x00")
-		if w := ws.named(name); w != nil && !isSubject {
+		switch w := ws.named(name); {
+		case row == changedInRow:
+			value = binary.BigEndian.AppendUint64(nil, ws.changedIn)
+		case w != nil && !isSubject:
 			value = encode(nil, &w.watchRecord)
-		} else if w != nil && w.Subject(order.Subject(s)) != nil {
+		case w != nil && w.Subject(order.Subject(s)) != nil:
 			value = encode(nil, w.Subject(order.Subject(s)))
 		}
 		cp.set(append([]byte{tableWatches}, row...), value)

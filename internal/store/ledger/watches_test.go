@@ -327,3 +327,19 @@ func TestAPreviewTellsWhichSubjectsWouldTradeAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestADelayedCopyOfAChangeUndoesNoLaterOne(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		add := wire.WatchChange{Name: "stops", To: stops(), At: new(r.WatchesAt())}
+		r.change(wire.WatchChange{Name: "stops"}, "no watch")
+		r.change(add, "changed since")
+		add.At = new(r.WatchesAt())
+		r.change(add, "")
+		r.change(add, "")
+		remove := wire.WatchChange{Name: "stops", At: new(r.WatchesAt())}
+		r.change(remove, "")
+		r.change(add, "changed since")
+		r.define(stops())
+		r.change(remove, "changed since")
+	})
+}

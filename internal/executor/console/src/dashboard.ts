@@ -1,5 +1,5 @@
 // Draws the cluster: problems, counts, charts, nodes, chains and lanes.
-import type { Chain, Diagnosis, Endpoint, Lane, Node, Operated, Status } from "./api.ts";
+import type { Chain, Diagnosis, Endpoint, Lane, Node, Operated, Status, Watch } from "./api.ts";
 import { chart, type Series } from "./chart.ts";
 import { byId, type Child, type Column, chip, code, facts, h, orderLink, show, table } from "./dom.ts";
 import { coins, count, duration, gwei, instant, plural } from "./format.ts";
@@ -93,6 +93,26 @@ function drawEndpoints(chains: Chain[]): void {
   );
   show("endpoints", table([...endpointColumns, ...kinds], rows));
 }
+
+function subjects({ subjects, removing }: Watch): Child {
+  if (removing) return chip("muted", "being removed");
+  const tone = (state: string) => (state === "armed" ? "good" : state === "closed" ? "muted" : "warn");
+  const present = Object.entries(subjects).filter(([state, n]) => n > 0 || state === "armed");
+  return h("div", { class: "chips" }, ...present.map(([state, n]) => chip(tone(state), `${count(n)} ${state}`)));
+}
+
+const watchColumns: Column<Watch>[] = [
+  ["Watch", ({ definition }) => definition.name],
+  ["Chain", ({ definition }) => String(definition.chainId)],
+  ["Blocks behind", (watch) => count(watch.lagBlocks), "number"],
+  ["Runs", (watch) => count(watch.runs), "number"],
+  ["Subjects", subjects, "prose"],
+  [
+    "Trouble",
+    ({ trouble, bad }) => [note(trouble), note(bad && `${bad.subject} is ${bad.state}: ${bad.detail}`)],
+    "prose",
+  ],
+];
 
 function blocking({ blocking, health }: Lane): Child[] {
   if (!blocking || (health === "healthy" && blocking.forMs < blockingAfterMs)) return [];
@@ -202,6 +222,8 @@ export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: stri
   });
   show("chains", table(chainColumns, chains));
   show("queues", table(queueColumns, chains));
+  byId("watched").hidden = !status.watches;
+  show("watches", table(watchColumns, status.watches ?? []));
   drawEndpoints(chains);
   drawLanes(lanes);
   byId("lanes").classList.toggle("stale", lanesProblem !== undefined);

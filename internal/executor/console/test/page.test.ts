@@ -46,6 +46,24 @@ test("a token in the address is used and removed, and both themes fit a phone", 
   assert.notEqual(await background(), light);
 });
 
+test("a watch shows its lag, its subjects and a bad answer, whose words stay text", async (t) => {
+  const page = await open(t);
+  await sees(page, "#nodes", /leader/);
+  assert(await page.locator("#watched").isHidden());
+  const watch = {
+    definition: { name: "loans", chain_id: 9001 },
+    lag_blocks: 1200,
+    runs: 3,
+    subjects: { armed: 3, closed: 0, unresolved: 1 },
+    bad: { subject: "0x7", state: "unresolved", detail: "it reverted: <b>no</b>" },
+  };
+  await page.route("**/v1/status", async (route) =>
+    route.fulfill({ json: { ...(await (await route.fetch()).json()), watches: [watch] } }),
+  );
+  await sees(page, "#watches", "loans90011,20033 armed1 unresolved0x7 is unresolved: it reverted: <b>no</b>");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("an order is found by key or hash, and a key made of HTML stays text", async (t) => {
   const key = `<img src=x onerror="document.title='owned'"><b>&amp;#?%20`;
   const page = await open(t);
