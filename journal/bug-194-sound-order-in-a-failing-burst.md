@@ -12,7 +12,7 @@ Tags now take turns there too. `TestASoundStopPassesAnotherTagsBurstOfItsKindTha
 
 ## What is left
 
-From version 8, a burst of 128 stops or more is [sifted](blocked-stops.md#a-crowd-that-fires-with-a-cascade), which tells the sound ones from the rest. Orders with no trigger are not, since a failure ends them, and that needs checks.
+From version 8, a burst of 128 stops or more is [sifted](blocked-stops.md#a-crowd-that-fires-with-a-cascade), which tells the sound ones from the rest. `TestASoundStopPassesABurstOfItsKindThatFails` holds the last of 2,001 to 2 s. Orders with no trigger are not, since a failure ends them, and that needs checks.
 
-`TestOpenBug194ASoundStopPassesABurstOfItsKindThatFails` asks for more: that the last of 201 like orders, each of its own tag, be among the first 80 checked. No rule can give that to whichever of them is sound, and checking the newest first would only have passed the test.
+`TestOpenBug194ASoundOrderPassesABurstOfItsKindThatFails` asks for more: that the last of 201 like orders, each of its own tag, be among the first 80 checked. No rule can give that to whichever of them is sound, and checking the newest first would only have passed the test.
 `TestASoundStopInABurstOfManyTagsWaitsForOneCheckOfEachAhead` bounds that wait, but **it is no shorter than it was.** It is a quota's rate, and stands as [a figure](../docs/chains.md#how-many-orders-a-quota-carries).

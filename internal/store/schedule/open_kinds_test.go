@@ -8,17 +8,17 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestOpenBug194ASoundStopPassesABurstOfItsKindThatFails(t *testing.T) {
+func TestOpenBug194ASoundOrderPassesABurstOfItsKindThatFails(t *testing.T) {
 	knownbug.Expect(t, 194, `it is unsigned after 2 s`)
-	r, stop := newRig(1), order.Spec{Key: "sound", Trigger: &order.Condition{}, Priority: order.Urgent}
+	r, sound := newRig(1), order.Spec{Key: "sound", Priority: order.Urgent}
 	r.verdict = func(spec *order.Spec) *wire.Verdict {
-		if spec.Key == stop.Key {
+		if spec.Key == sound.Key {
 			return nil
 		}
 		return failure(order.SimulationReverted, "paused", 0)
 	}
-	r.burst(200, stop)
-	id := r.submit(stop)
+	r.burst(200, sound)
+	id := r.submit(sound)
 	if r.scarceRounds(20); r.orders[id].State != order.Sent {
 		t.Error("it is unsigned after 2 s")
 	}
