@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -150,9 +151,10 @@ func (s *Scheduler) letEarned(c *Chain) {
 }
 
 // letIdle readies a batch of them if lanes have nothing else to do, and reports whether it did. Lanes that wait for the next
-// batch's time are not idle: failing orders are the oldest, and would fill every batch ahead of those that are ready.
+// batch's time are not idle: failing orders are the oldest, and would fill every batch ahead of those that are ready, or tied to a lane.
 func (s *Scheduler) letIdle(c *Chain) bool {
-	if c.failing.waiting.Len() == 0 || c.awaitsNextBlock(s.now.Monotonic) || c.ready() > 0 && c.pacedUntil() > s.now.Monotonic {
+	hasTied := func(ln *Lane) bool { return ln.tied.Len() > 0 && ln.working() }
+	if c.failing.waiting.Len() == 0 || c.awaitsNextBlock(s.now.Monotonic) || c.pacedUntil() > s.now.Monotonic && (c.ready() > 0 || slices.ContainsFunc(c.lanes, hasTied)) {
 		return false
 	}
 	busy, room := 0, 0

@@ -7,7 +7,6 @@ import (
 
 	"github.com/holiman/uint256"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -50,8 +49,8 @@ func TestACrowdThatNamesNoSignerHoldsUpNoSoundOrder(t *testing.T) {
 	}
 }
 
-func TestOpenBug486ACrowdThatNamesItsSignersHoldsUpNoSoundOrder(t *testing.T) {
-	knownbug.Expect(t, 486, `a sound order waited`)
+// Bug 486.
+func TestACrowdThatNamesItsSignersHoldsUpNoSoundOrder(t *testing.T) {
 	if longest := waitBesideACrowd(true); longest > 2*time.Second {
 		t.Errorf("a sound order waited %s", longest)
 	}
