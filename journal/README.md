@@ -462,5 +462,6 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [582](bug-582-one-nodes-cap.md) | One node's cap is charged to a sound order |
 | [591](bug-591-elections-prolong-a-refused-order.md) | Elections keep a refused order with `append` alive |
 | [616](bug-616-a-noop-for-a-sound-carrier.md) | Halving gave no-ops to carriers that were not too large |
+| [624](bug-624-a-fence-at-the-first-start.md) | An election during the first start sent a fence |
 | [632](bug-632-pools-read-while-a-key-waits.md) | A restart that waited for an operator read every pool meanwhile |
 | [633](bug-633-a-first-limit-lapses-at-once.md) | A quota that had just been learnt lapsed at once |

@@ -117,6 +117,9 @@ func (s *store) ask() {
 func (s *store) report() *wire.Report {
 	report := s.node.Report(s.shard)
 	report.WarmFrom, report.WarmTo, report.Stuck = s.warmFrom.Load(), s.warmTo.Load(), s.stuck()
+	if s.replica.Status().Founded {
+		report.WarmFrom = wire.BeforeAnyTerm
+	}
 	s.notes.mu.Lock()
 	defer s.notes.mu.Unlock()
 	report.Checksum, report.Handicap = s.notes.checksum, s.notes.handicap

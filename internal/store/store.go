@@ -215,6 +215,7 @@ func (s *store) dispatchConfig() dispatch.Config {
 	cfg.Policy, cfg.MarkSecret, cfg.NamedOnly = s.policy, s.node.MarkSecret, cluster.NamedOnly
 	cfg.Backup, cfg.Legacy = s.backupReach, s.notes.lastLegacy()
 	cfg.Cold, cfg.Witnesses = s.warmFrom.Load() == 0, s.witnesses
+	cfg.Founded = cfg.Cold && s.replica.Status().Founded
 	for _, c := range cluster.Chains {
 		cfg.Chains[c.ID] = c.Profile
 		if chain.IsForDevelopment(c.ID) {

@@ -106,3 +106,6 @@ type ClockReading struct {
 	AskedAt time.Duration
 	Wall    order.Time
 }
+
+// BeforeAnyTerm is the WarmFrom of a process that has run since its shard's log was empty. The first leader's term is higher.
+const BeforeAnyTerm = 1

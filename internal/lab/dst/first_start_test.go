@@ -34,3 +34,25 @@ func TestARollbackToBeforeAnyLaneStartedIsFenced(t *testing.T) {
 		t.Error(failure)
 	}
 }
+
+// Bug 624. At some of these moments the next leader finds the lanes in its log, and no store has applied them.
+func TestAnElectionDuringTheFirstStartSendsNoFence(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 12*time.Millisecond; after += 500 * time.Microsecond {
+		w := tracedWorld(*firstSeed)
+		failure := w.play(func() {
+			w.storeCount = 5
+			smallWindow(w)
+			w.addChain(privatePool, blockTime, 1, true)
+			w.found()
+			w.await("a leader", func() bool { return w.leader() != nil })
+			w.run(after)
+			w.leader().pause(10 * time.Second)
+			spec := w.send(w.chains[0])
+			require(w.order(spec).Nonce == 0, "the first order has nonce %d", w.order(spec).Nonce)
+		})
+		if failure != "" {
+			t.Errorf("with the first leader paused after %s: %s", after, failure)
+		}
+	}
+}

@@ -69,6 +69,9 @@ func (s *store) askVoters() {
 	var voters []string
 	report := s.report()
 	report.Handicap, report.WarmFrom, report.WarmTo = s.handicap(), s.warmFrom, s.warmTo
+	if s.core.Status().Founded {
+		report.WarmFrom = wire.BeforeAnyTerm
+	}
 	report.Executors, report.Signers = dispatch.Reached(s.reaching, pki.Executor), dispatch.Reached(s.reaching, pki.Signer)
 	if s.leader != nil {
 		report.Legacy = s.leader.Legacy()

@@ -332,7 +332,7 @@ func (s *store) Lead(term uint64) {
 			cfg.Development = append(cfg.Development, c.ID)
 		}
 	}
-	cfg.MarkSecret = &clusterSecret
+	cfg.MarkSecret, cfg.Founded = &clusterSecret, s.core.Status().Founded
 	cfg.NamedOnly, cfg.Legacy = w.namedOnly, s.legacy
 	if w.policy.HasGuard() || w.treasury != nil {
 		cfg.Policy = func(chainID uint64) *policy.Rules { return s.rules(chainID, &w.policy) }

@@ -46,6 +46,8 @@ type Config struct {
 	MaxBytes int
 	// Cold means that this process has applied no live leader's command, so every store may have restarted.
 	Cold bool
+	// Founded means that it has run since the log was empty, so that no entry is from before a restart.
+	Founded bool
 	// Log, if set, is told when a warning begins and ends.
 	Log *slog.Logger
 	// Witnesses, if set, is what executors and signers have told this store of its past.
@@ -178,6 +180,9 @@ type session struct {
 
 // New begins a term. The ledger must have applied everything from earlier terms.
 func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *Leader {
+	if cfg.Founded && len(state.Lanes()) > 0 { // The first leader was deposed before anyone applied its entries.
+		cfg.Cold = false
+	}
 	l := &Leader{
 		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic, agreedAt: now.Monotonic,
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{}, queuedValues: queuedValues{},

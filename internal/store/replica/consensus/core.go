@@ -26,6 +26,8 @@ type Core struct {
 	peers  map[ID]*peer
 	outbox []Message
 
+	founded bool // as in Status
+
 	offered *Restore // set during ReceiveSnapshot
 
 	conflict conflict

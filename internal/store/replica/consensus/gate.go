@@ -208,6 +208,7 @@ func (c *Core) openGate(term uint64, floor Position) {
 		c.log.State.Term, c.log.Vote = term, raft.None
 	}
 	c.log.Roster, c.log.Floor = c.gate.roster, floor
+	c.founded = floor.Index == 0 && c.log.end().Index == 0
 	c.writes.dirty = true
 	c.gate = gate{}
 	c.checkFloor()

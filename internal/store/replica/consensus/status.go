@@ -33,6 +33,8 @@ type Status struct {
 	Obstacle error
 	// Conflict names a running member that holds commits which the shard has lost. The leader must halt the shard.
 	Conflict string
+	// Founded says that this process passed its gate while no log had an entry. So it has run through all of the shard's history.
+	Founded bool
 }
 
 // MemberStatus describes one member. Only a leader knows Match, and a follower hears only from its leader.
@@ -83,6 +85,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Name: c.cfg.Name, Term: c.log.State.Term, Gate: c.View().Gate, Generation: c.Roster().Generation,
 		First: c.log.Base.Index + 1, Commit: c.log.Commit, Applied: c.machine.applied, Obstacle: c.obstacle, Removed: c.Roster().Removed,
+		Founded: c.founded,
 	}
 	if c.raft == nil {
 		census := c.census()
