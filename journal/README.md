@@ -31,7 +31,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [real chains and providers](real-chains.md), [when Base and Arbitrum changed](todays-chains.md), [anvil](anvil.md), [the simulator](simulator.md), [model chains](model-chains.md) |
 | Signers | [Batches](signer-batches.md), [keys on disk](signer-keystore.md), [keys in a KMS or an HSM](remote-keys.md), [the treasury](treasury.md) |
 | API | [Parsing and the HTTP server](api-codec.md), [one description of the types](api-schema.md), [retries](api-retries.md), [webhooks](webhooks.md), [successors, forbidden orders and listings](rearm.md), [bytes that are fetched for a call](append.md), [a source verifies its own bytes](source-update.md), [one order after another, and finding any attempt](after.md) |
-| On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [fewer bytes, less gas and fuller blocks](filling-blocks-with-carriers.md), [how far a cascade is from its floor](distance-from-the-floor.md), [conditions that the venue enforces](enforced-conditions.md), [the guard in use](guard-in-use.md), [sources in carriers, and bugs 184 to 186](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
+| On chain | [The guard's contract, and the lens](guard-contract.md), [how clients see guarded orders](guarded-orders-in-the-api.md), [filling, checking and signing carriers](carriers.md), [carriers in the ledger](carriers-in-the-ledger.md), [fewer bytes, less gas and fuller blocks](filling-blocks-with-carriers.md), [what else keeps blocks from being full](full-blocks.md), [how far a cascade is from its floor](distance-from-the-floor.md), [conditions that the venue enforces](enforced-conditions.md), [the guard in use](guard-in-use.md), [sources in carriers, and bugs 184 to 186](carried-sources.md), [tries that lapse, and bugs 178 to 181](lapsed-tries.md) |
 | Adoption | [A provider for viem and ethers](eip-1193-provider.md), [the page and the dashboard](bug-164-the-page.md), [a manual that can be read](manual.md) |
 | Evidence | [The audit](audit.md), [fault runs](fault-runs.md), [simulation](simulation.md), [judging carriers](judging-carriers.md), [a sweep of version 6](version-6-sweep.md) and [of its release](release-6-seeds.md), [simulating full chains and lasting faults](simulating-full-chains.md), [the model check](model-check.md), [the gate's model check](gate-model-check.md), [the independent check](independent-check.md), [the record of version 6](version-6-record.md) and [of its release](release-6-record.md), [checking changed judges](judges-checked.md) and [a second reading](second-reading-of-judges.md), [the soak](soak.md) and [its runs for version 6](release-6-soak.md), [the testers' old cases on version 6](release-6-cases.md), [separate machines](separate-machines.md), [a new user's trial of version 6](release-6-new-user.md) |
 | The rules of version 7 | [Finish what is signed first](finish-first.md), [which tries are charged](blame.md), [an order is the sum of its tries](the-sum-of-tries.md), [one story on every route](routes-compared.md), [one endpoint's word](one-endpoints-word.md), [the provider against a wallet](provider-against-a-wallet.md), [the judges without their excuses](judges-without-excuses.md), [their second reading](judges-read-again.md), [the wall clock](wall-clock.md), [its second reading](wall-clock-read-again.md), [the mixes of faults](mixes.md), [how much a full chain takes](uptake.md), [where a charged call goes](suspects.md), [bumps beside slow endpoints](bumps-beside-slow-endpoints.md), [every wait ends](every-wait-ends.md), [no block from before the order](blocks-since-an-order.md), [the fence after a restart](restart-fence.md), [fuzzing the ledger](odd-logs.md), [promises that the manual contradicted](promises-settled.md), [the testers and the cost](version-7-checks.md), [a rule for reruns](rerun-rule.md) |

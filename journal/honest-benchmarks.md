@@ -131,7 +131,7 @@ In `R8`, *lost* counts the stops that had not landed when the benchmark gave up 
 | `T1` for 10 s, alone on the machine: p50; p99 | 25.5; 433 | 18.7; 172 | 22.2; 193 |
 | Cores; calls an order | 4.5; 7.67 | 4.6; 7.76 | 4.7; 7.78 |
 
-`R7`'s blocks were 72 to 95% full for the first 15 or so, and then about half full. That looks like `max_fee_lift` at work, which I did not confirm. Its floor has whole blocks throughout, so **default settings may not be able to meet that target.**
+`R7`'s blocks were 72 to 95% full for the first 15 or so, and then about half full. That looks like `max_fee_lift` at work, which [it was](full-blocks.md#r7s-half-full-blocks). Its floor has whole blocks throughout, so **default settings may not be able to meet that target.**
 The ideal's rule for the lift would put the floor at about 60 s, by arithmetic, which version 7 already beats. So I kept the stricter one.
 
 On Ethereum, `R4`'s gaps of 46 to 82 s pass their target of 36 s. The reorg takes back four blocks, and a gap may be counted from before it. That was not traced.

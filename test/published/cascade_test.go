@@ -31,6 +31,8 @@ var (
 	blockGas   = flag.Uint64("block-gas", 30_000_000, "each block's gas limit")
 	seed       = flag.Uint64("seed", uint64(rand.Uint32()), "decides the orders' sizes and markets")
 	nodes      = flag.String("nodes", "", "another build for the cluster's nodes, by its absolute path")
+	enforced   = flag.Bool("enforced", false, "declare that Aave enforces each loan's trigger")
+	lift       = flag.Float64("lift", 0, "the chain's max_fee_lift, in place of its default")
 	resultFile = flag.String("result", "", "where to write the JSON")
 )
 
@@ -142,6 +144,9 @@ func startCluster(ctx context.Context, n *node, v venue, r route) *client.Client
 			chain := &file.Chains[0]
 			chain.BlockTime, chain.Guard, chain.Allow[0].Guarded = &config.Duration{Value: *blockTime}, new(config.Address(guard)), r.guarded
 			chain.Allow[0].Batched = r.guarded
+			if *lift != 0 {
+				chain.MaxFeeLift = lift
+			}
 			if r.views {
 				chain.ViewGas = new(uint32(300_000))
 			}

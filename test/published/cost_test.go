@@ -64,7 +64,7 @@ func (v venue) traders(receipt *types.Receipt) (traders []common.Address) {
 	return traders
 }
 
-// requireTriggers wants each member of a carrier to check its order's trigger on chain. triggers has those by the order's calldata.
+// requireTriggers wants each member of a carrier to check its order's trigger on chain, unless the venue enforces it. triggers has those by the order's calldata.
 func (n *node) requireTriggers(carrier *types.Transaction, triggers map[string]*client.Condition) {
 	for place, member := range must.Get(carried.Decode(carrier.Data())).Members {
 		want := triggers[string(member.Call.Data)]
@@ -72,8 +72,8 @@ func (n *node) requireTriggers(carrier *types.Transaction, triggers map[string]*
 			readsIt := c.To == want.To && bytes.Equal(c.Data, want.Data) && c.Word == uint64(want.Word)
 			return readsIt && c.Op() == string(want.Op) && c.Bound == common.BigToHash(want.Value.Big())
 		}
-		if want == nil || !slices.ContainsFunc(member.Conditions, isTrigger) {
-			n.b.Fatalf("member %d of %s does not check an order's trigger", place, carrier.Hash())
+		if want == nil || slices.ContainsFunc(member.Conditions, isTrigger) == want.Enforced {
+			n.b.Fatalf("member %d of %s does not carry what its order's trigger asks for", place, carrier.Hash())
 		}
 	}
 }

@@ -143,7 +143,7 @@ func (l lender) openLoans(pool contract, coin common.Address, debts []int64) []*
 		pool.send(trader, "borrow", cash, units(debts[i], 18), big.NewInt(variableRate), uint16(0), trader.address)
 		l.orders[trader.address] = client.Request{
 			To: pool.address, Data: pool.data("liquidationCall", coin, cash, trader.address, abi.MaxUint256, false),
-			Trigger: &client.Condition{To: pool.address, Data: pool.data("getUserAccountData", trader.address), Word: healthWord, Op: client.Lt, Value: client.Int(1e18)},
+			Trigger: &client.Condition{To: pool.address, Data: pool.data("getUserAccountData", trader.address), Word: healthWord, Op: client.Lt, Value: client.Int(1e18), Enforced: *enforced},
 		}
 	}
 	n.settle()

@@ -45,15 +45,41 @@ type book struct {
 	// tickets are in the order in which they came. So many of them are gone.
 	tickets []*Ticket
 	gone    int
+	// founder, unless nil, is the first ticket. It also stands in market, in case that its first condition is on its own position.
+	founder *Ticket
+	market  *book
+	// joined means that another has come since.
+	joined bool
+}
+
+func (k *carrying) join(id bookID, t *Ticket) *book {
+	b := k.books[id]
+	if b == nil {
+		b = &book{id: id}
+		k.books[id] = b
+	} else {
+		b.joined = true
+	}
+	b.tickets = append(b.tickets, t)
+	return b
 }
 
 func (t *Ticket) joinBook() {
-	books, id := t.chain.carrying.books, bookOf(t.order.Spec)
-	if t.book = books[id]; t.book == nil {
-		t.book = &book{id: id}
-		books[id] = t.book
+	k := &t.chain.carrying
+	if t.book = k.join(bookOf(t.order.Spec), t); t.book.joined {
+		return
 	}
-	t.book.tickets = append(t.book.tickets, t)
+	if market := k.traits.marketOf(t.order); market != t.book.id {
+		t.book.founder, t.book.market = t, k.join(market, t)
+	}
+}
+
+// fellows returns the book of the orders that should ride with a guarded ticket.
+func (t *Ticket) fellows() *book {
+	if b := t.book; b.founder == t && !b.joined {
+		return b.market
+	}
+	return t.book
 }
 
 // Route sets a chain's Policy. A term begins with none, so the orders that it has inherited only now join their books.
@@ -77,8 +103,17 @@ func (t *Ticket) leaveBook() {
 	if b == nil {
 		return
 	}
+	t.chain.carrying.leave(b)
+	if b.founder == t {
+		t.chain.carrying.leave(b.market)
+		b.founder, b.market = nil, nil
+	}
+}
+
+// leave counts a ticket of a book that is gone.
+func (k *carrying) leave(b *book) {
 	if b.gone++; b.gone == len(b.tickets) {
-		delete(t.chain.carrying.books, b.id)
+		delete(k.books, b.id)
 	} else if b.gone > len(b.tickets)/2 {
 		b.tickets, b.gone = slices.DeleteFunc(b.tickets, func(u *Ticket) bool { return u.state == gone }), 0
 	}
@@ -86,7 +121,7 @@ func (t *Ticket) leaveBook() {
 
 // bringFellows offers the batch more of the book of a ticket that it has just taken.
 func (s *Scheduler) bringFellows(f *filling, t *Ticket) {
-	c, b, seen := t.chain, t.book, 0
+	c, b, seen := t.chain, t.fellows(), 0
 	for ; b.tickets[0].state == gone; b.tickets = b.tickets[1:] {
 		b.gone--
 	}

@@ -88,7 +88,14 @@ func (m *market) headroom(p order.Priority) float64 {
 	case p == order.Low:
 		return -float64(m.Gas)
 	}
-	return m.Fold*math.Log(m.profile.MaxFeeLift) - float64(m.Gas)
+	return m.Fold*math.Log(m.mostLift()) - float64(m.Gas)
+}
+
+// mostLift is how many times normal orders may lift the base fee. One that is far under the least tip hardly shows in the
+// price, so it may rise until it has lifted that as many times. See journal/full-blocks.md.
+func (m *market) mostLift() float64 {
+	lift := m.profile.MaxFeeLift
+	return max(lift, (lift-1)*float64(m.profile.MinTip)/float64(max(m.Anchor, 1)))
 }
 
 // gasUntil is the gas above the target that lifts the base fee to a price.

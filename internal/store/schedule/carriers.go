@@ -21,6 +21,8 @@ const (
 	maxGasPart = 3
 	// carrierBytes lets two carriers into a block of Arbitrum, or more if their members share conditions.
 	carrierBytes = 45_000
+	// An enforced condition counts for one part in enforcedPart of its bytes.
+	enforcedPart = 4
 	// usualFeedBytes is what a feed is expected to add to those. Only the lane learns the truth.
 	usualFeedBytes = 1500
 	// An order waits for company for one part in companyPart of a block, at most.
@@ -36,8 +38,9 @@ var mixedSizes = [...]float64{1.75, 1.25, 1.75, 0.5}
 // carrying is a chain's account of its guarded orders.
 type carrying struct {
 	// ready counts the batched tickets that are.
-	ready int
-	books map[bookID]*book
+	ready  int
+	books  map[bookID]*book
+	traits traits
 	// leftAt is when a guarded batch was last handed out, and wakeAt when the next wait for company ends.
 	leftAt, wakeAt time.Duration
 	// mixed counts the batches that have had one of mixedSizes.
@@ -175,7 +178,11 @@ func simulatedGas(m *order.Manifest) (gas uint64) {
 func memberBytes(spec *order.Spec) int {
 	size := contracts.MemberBytes + len(spec.Call.Data)
 	for condition := range spec.Conditions() {
-		size += contracts.ConditionBytes + len(condition.Probe.Data)
+		bytes := contracts.ConditionBytes + len(condition.Probe.Data)
+		if condition.Enforced { // It is in no transaction, but all of a carrier's must fit one simulation.
+			bytes /= enforcedPart
+		}
+		size += bytes
 	}
 	return size
 }
@@ -221,8 +228,9 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 	}
 	riders, books := make([]rider, len(b.items)), map[*book]int{}
 	for i, t := range b.tickets {
-		books[t.book] = cmp.Or(books[t.book], i+1)
-		riders[i] = rider{t, b.items[i], t.class(), idsOf(t.order.Spec), books[t.book]}
+		book := t.fellows()
+		books[book] = cmp.Or(books[book], i+1)
+		riders[i] = rider{t, b.items[i], t.class(), idsOf(t.order.Spec), books[book]}
 	}
 	slices.SortStableFunc(riders, func(a, b rider) int {
 		survivorsFirst := cmp.Compare(min(a.class, ordinary), min(b.class, ordinary))

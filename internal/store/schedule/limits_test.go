@@ -26,6 +26,20 @@ func TestAFloodLiftsTheFeeToJustUnderTheCeiling(t *testing.T) {
 	}
 }
 
+func TestAFloodMayLiftABaseFeeThatIsFarUnderTheTipUntilThePriceHasRisenAsMuch(t *testing.T) {
+	const tip = 100 * baseFee
+	r := newRig(16)
+	r.profile.MinTip = tip
+	r.flood("f", 20_000, order.Spec{})
+	for range 70 {
+		gas := min(uint64(len(r.sign()))*orderGas, blockGas)
+		r.block(wire.Load{BaseFee: r.queue.market.BaseFee, OurGas: gas, GasUsed: gas})
+	}
+	if rise := float64(r.queue.market.BaseFee+tip) / (baseFee + tip) / r.profile.MaxFeeLift; rise < 0.8 || rise > 1.25 {
+		t.Errorf("the price has risen %.2f times as much as max_fee_lift allows", rise)
+	}
+}
+
 func TestWhatABacklogIsForeseenToCost(t *testing.T) {
 	for orders, want := range map[int]float64{150: 0, 300: 1.125, 3000: 1.125 * 1.125} {
 		r := newRig(16)
