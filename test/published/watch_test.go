@@ -36,6 +36,9 @@ type watchedStanding struct {
 	First standing `json:"first"`
 	// NextBlocks counts the later liquidations by how many blocks each came after the one before.
 	NextBlocks map[uint64]int `json:"next_blocks"`
+	// Firsts counts the first liquidations in each block after the move, and Calls the providers' calls by method.
+	Firsts []int          `json:"firsts"`
+	Calls  map[string]int `json:"calls"`
 }
 
 func (n *node) addAaveWatch(ctx context.Context, api *client.Client, pool common.Address) {
@@ -79,6 +82,7 @@ func watchedCascade(n *node, guarded bool) (s watchedStanding) {
 		if madeAt[head] = time.Now(); head == movedIn {
 			p.take()
 		}
+		firsts, filled := len(trades), uint64(0)
 		for _, receipt := range n.receipts(head) {
 			traders := l.traders(receipt)
 			if receipt.Status != types.ReceiptStatusSuccessful {
@@ -87,7 +91,10 @@ func watchedCascade(n *node, guarded bool) (s watchedStanding) {
 			for _, trader := range traders {
 				trades[trader], made, lastIn = append(trades[trader], head), made+1, head
 			}
-			gas += receipt.GasUsed * uint64(min(len(traders), 1))
+			gas, filled = gas+receipt.GasUsed*uint64(min(len(traders), 1)), filled+receipt.GasUsed
+		}
+		if head > movedIn {
+			s.Firsts, s.First.Fill = append(s.Firsts, len(trades)-firsts), append(s.First.Fill, 100*filled / *blockGas)
 		}
 		return made >= 2*len(debts) && head >= lastIn+quietBlocks || head > movedIn && time.Since(madeAt[movedIn]) > landingLimit
 	})
@@ -95,7 +102,7 @@ func watchedCascade(n *node, guarded bool) (s watchedStanding) {
 	s.First.CallsPerOrder, s.First.Refused = math.Round(100*float64(used.calls-used.refused)/float64(made))/100, used.refused
 
 	var waits []time.Duration
-	s.NextBlocks = map[uint64]int{}
+	s.NextBlocks, s.Calls = map[uint64]int{}, used.methods
 	for trader, o := range l.orders {
 		blocks := trades[trader]
 		data := must.Get(n.CallContract(ctx, ethereum.CallMsg{To: &o.Trigger.To, Data: o.Trigger.Data}, nil))
