@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/big"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +16,8 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
+
+//go:generate node ../../internal/contracts/compile.cjs --in ../../examples/resolvers AaveV3Resolver.creation=../../test/published/testdata/aave-resolver.hex MorphoBlueResolver.creation=../../test/published/testdata/morpho-resolver.hex
 
 // At fallenPrice, a loan of shallowDebt is sound after one repayment of mostRepaid, and one of deepDebt after three.
 const mostRepaid, shallowDebt, deepDebt = 1000, 14_750, 15_000
@@ -41,21 +42,29 @@ type watchedStanding struct {
 	Calls  map[string]int `json:"calls"`
 }
 
-func (n *node) addAaveWatch(ctx context.Context, api *client.Client, pool common.Address) {
-	code := common.FromHex(strings.TrimSpace(string(must.Get(os.ReadFile("testdata/aave-resolver.hex")))))
-	n.send(n.admin, types.DynamicFeeTx{Data: slices.Concat(code, common.LeftPadBytes(pool[:], 32), common.BigToHash(units(mostRepaid, 8)).Bytes()), Gas: setupGas})
-	definition := client.WatchDefinition{
-		Name: "aave", ChainID: n.chainID(), Contract: pool, Resolver: n.settle().ContractAddress, Subject: []string{"borrower"},
-		Events: []string{
-			"Borrow(address indexed reserve, address user, address indexed borrower, uint256 amount, uint8 mode, uint256 rate, uint16 indexed referral)",
-			"Repay(address indexed reserve, address indexed borrower, address indexed repayer, uint256 amount, bool useATokens)",
-			"LiquidationCall(address indexed collateral, address indexed debt, address indexed borrower, uint256 repaid, uint256 seized, address liquidator, bool receiveAToken)",
-		},
+// deployResolver takes its constructor's arguments as words.
+func (n *node) deployResolver(name string, arguments ...common.Hash) common.Address {
+	data := common.FromHex(strings.TrimSpace(string(must.Get(os.ReadFile("testdata/" + name + "-resolver.hex")))))
+	for _, argument := range arguments {
+		data = append(data, argument[:]...)
 	}
-	n.mineUntil("the watch is added", func() bool {
-		_, err := api.AddWatch(ctx, definition) // The providers may not have shown the resolver's block yet.
-		return err == nil
-	})
+	n.send(n.admin, types.DynamicFeeTx{Data: data, Gas: setupGas})
+	return n.settle().ContractAddress
+}
+
+// watchUntilArmed adds a watch, and returns once so many subjects are armed.
+func (n *node) watchUntilArmed(ctx context.Context, api *client.Client, definition client.WatchDefinition, subjects int) time.Duration {
+	definition.ChainID = n.chainID()
+	must.Get(api.AddWatch(ctx, definition))
+	added := time.Now()
+	n.mineUntil("every loan is armed", func() bool { return must.Get(api.Watch(ctx, definition.Name)).Subjects.Armed == subjects })
+	return time.Since(added)
+}
+
+var aaveEvents = []string{
+	"Borrow(address indexed reserve, address user, address indexed borrower, uint256 amount, uint8 mode, uint256 rate, uint16 indexed referral)",
+	"Repay(address indexed reserve, address indexed borrower, address indexed repayer, uint256 amount, bool useATokens)",
+	"LiquidationCall(address indexed collateral, address indexed debt, address indexed borrower, uint256 repaid, uint256 seized, address liquidator, bool receiveAToken)",
 }
 
 func watchedCascade(n *node, guarded bool) (s watchedStanding) {
@@ -66,11 +75,10 @@ func watchedCascade(n *node, guarded bool) (s watchedStanding) {
 		debts[i] = [...]int64{shallowDebt, deepDebt}[i%2]
 	}
 	l, p := lend(n, debts), n.startProviders()
+	definition := client.WatchDefinition{Name: "aave", Contract: l.spender, Events: aaveEvents, Subject: []string{"borrower"}}
+	definition.Resolver = n.deployResolver("aave", common.BytesToHash(l.spender[:]), common.BigToHash(units(mostRepaid, 8)))
 	fall, api := l.prepareFall(0, fallenPrice), startCluster(ctx, n, l.venue, route{rpc: p.urls, guarded: guarded})
-	n.addAaveWatch(ctx, api, l.spender)
-	added := time.Now()
-	n.mineUntil("every loan is armed", func() bool { return must.Get(api.Watch(ctx, "aave")).Subjects.Armed == len(debts) })
-	s.Armed = float64(time.Since(added).Milliseconds())
+	s.Armed = float64(n.watchUntilArmed(ctx, api, definition, len(debts)).Milliseconds())
 	n.rest(ctx, api, venue{})
 
 	fall.send()

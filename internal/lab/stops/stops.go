@@ -14,7 +14,7 @@ import (
 	"github.com/ethereum/go-ethereum/crypto"
 )
 
-//go:generate node ../../contracts/compile.cjs --in ../../../examples/resolvers StopVenue.runtime=../../internal/lab/stops/venue.hex StopVenue.abi=../../internal/lab/stops/venue.abi.json StopResolver.runtime=../../internal/lab/stops/resolver.hex AaveV3Resolver.creation=../../test/published/testdata/aave-resolver.hex IResolver.abi=../../internal/lab/stops/resolver.abi.json
+//go:generate node ../../contracts/compile.cjs --in ../../../examples/resolvers StopVenue.runtime=../../internal/lab/stops/venue.hex StopVenue.abi=../../internal/lab/stops/venue.abi.json StopResolver.runtime=../../internal/lab/stops/resolver.hex IResolver.abi=../../internal/lab/stops/resolver.abi.json
 
 var (
 	//go:embed venue.hex
