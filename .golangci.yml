@@ -145,6 +145,7 @@ linters:
             - "**/internal/executor/slot/*.go"
             - "**/internal/executor/check/*.go"
             - "**/internal/executor/follow/*.go"
+            - "**/internal/executor/watch/*.go"
             - "!$test"
           list-mode: strict
           allow:
@@ -232,7 +233,7 @@ linters:
     paths: [node_modules]
     rules:
       - linters: [forbidigo]
-        path-except: ^internal/(order|wire|policy|treasury|chain|store/(ledger|clock|dispatch|schedule|blocked|replica/consensus)|executor/(lane|slot|check|follow))/
+        path-except: ^internal/(order|wire|policy|treasury|chain|store/(ledger|clock|dispatch|schedule|blocked|replica/consensus)|executor/(lane|slot|check|follow|watch))/
       - linters: [forbidigo]
         path: _test\.go$
 formatters:

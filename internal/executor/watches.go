@@ -88,7 +88,7 @@ func (e *executor) watch(ctx context.Context, id followerID, f *follower) {
 
 func (l *chainLink) view() (view watch.View) {
 	view.Head, _ = l.Current()
-	view.Witnesses, view.Quorum = l.Witnesses()
+	view.Informants, view.Quorum = l.Informants()
 	view.Headers = l.Headers
 	return view
 }

@@ -137,7 +137,7 @@ func (x *watched) carryOn(b *ballot, now time.Duration) (ended bool) {
 		}})
 	}
 	// An endpoint that is always a little behind may be the only one that can settle a dispute.
-	awaited := disputed && len(b.asked) < len(w.view.Witnesses) && now < b.askedAt+laggardWait
+	awaited := disputed && len(b.asked) < len(w.view.Informants) && now < b.askedAt+laggardWait
 	if wanting > 0 && (b.running >= wanting || awaited) {
 		return false
 	}

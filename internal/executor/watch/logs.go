@@ -147,15 +147,15 @@ func (x *watched) advance(s *scan, goal order.BlockRef, now time.Duration) {
 	view := &x.watcher.view
 	// What an endpoint said no longer counts once it is found wrong, or removed.
 	s.readers = slices.DeleteFunc(s.readers, func(r *reader) bool {
-		return !slices.ContainsFunc(view.Witnesses, func(e endpoint.Witness) bool { return e.Endpoint == r.of })
+		return !slices.ContainsFunc(view.Informants, func(e endpoint.Informant) bool { return e.Endpoint == r.of })
 	})
 	agreed := s.agreed(view.Quorum)
 	if agreed > goal.Number {
 		s.stall = stall{}
-	} else if len(view.Witnesses) < view.Quorum {
+	} else if len(view.Informants) < view.Quorum {
 		s.stall.note(tooFew(view.Quorum), now)
 	}
-	for _, e := range view.Witnesses {
+	for _, e := range view.Informants {
 		r, last := s.readerOf(e.Endpoint), min(goal.Number, e.Highest.Number) // Some nodes give no logs, and no error, for blocks that they lack.
 		forked := goal.Hash != common.Hash{} && e.Highest.Number == goal.Number && e.Highest != goal
 		if from := max(r.next, agreed); !r.busy && !forked && from <= last && now >= r.restUntil && r.settle() < maxWaiting {

@@ -68,13 +68,13 @@ func Preview(source Source, definition *order.Watch, known []order.Subject, most
 // newestSubjects adds to some subjects until there are so many. It takes one endpoint's word, and the next one's after a failure.
 func newestSubjects(source Source, definition *order.Watch, subjects []order.Subject, most int) ([]order.Subject, error) {
 	view, began := source.View(), source.Now()
-	if view.Head.BlockRef == (order.BlockRef{}) || len(view.Witnesses) == 0 {
+	if view.Head.BlockRef == (order.BlockRef{}) || len(view.Informants) == 0 {
 		return nil, errors.New("no RPC endpoint has a recent block")
 	}
 	var failure error
 	end, span, ceiling, turn, read := view.Head.Number+1, uint64(firstSpan), uint64(1<<32), 0, false
 	for calls := 0; calls < previewCalls && source.Now() < began+previewSearch && len(subjects) < most && end > definition.FromBlock; calls++ {
-		e := view.Witnesses[turn%len(view.Witnesses)]
+		e := view.Informants[turn%len(view.Informants)]
 		if end = min(end, e.Highest.Number+1); end <= definition.FromBlock {
 			break
 		}

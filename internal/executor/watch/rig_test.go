@@ -154,7 +154,7 @@ func (r *rig) top(n *node) *block { return r.blocks[r.head().Number-n.lag] }
 func (r *rig) View() watch.View {
 	view := watch.View{Head: r.head().Head, Final: r.final, Followed: true, Quorum: 2, Headers: func(uint64, order.BlockRef) []chain.Head { return nil }}
 	for _, n := range r.nodes {
-		view.Witnesses = append(view.Witnesses, endpoint.Witness{Endpoint: &n.Endpoint, Highest: r.top(n).BlockRef, Prompt: true})
+		view.Informants = append(view.Informants, endpoint.Informant{Endpoint: &n.Endpoint, Highest: r.top(n).BlockRef, Prompt: true})
 	}
 	return view
 }

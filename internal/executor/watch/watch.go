@@ -5,6 +5,8 @@
 //   - An answer counts when a quorum of endpoints give the same bytes at one block.
 //   - Logs are read twice. Near the head that is for speed, and a reorg sends the readers back. The cursor rests only on the second reading,
 //     of final blocks by a quorum, which also reads the old logs. So no fault of the first can lose a subject.
+//
+// See journal/watching-a-chain.md.
 package watch
 
 import (
@@ -39,9 +41,9 @@ type View struct {
 	// Final is the number of the ledger's newest final block, if Followed.
 	Final    uint64
 	Followed bool
-	// Quorum of the Witnesses must agree.
-	Witnesses []endpoint.Witness
-	Quorum    int
+	// Quorum of the Informants must agree.
+	Informants []endpoint.Informant
+	Quorum     int
 }
 
 // Ask is one call to one endpoint. It has a Filter, or a Question, or else asks for the block at At.Number.
@@ -206,13 +208,13 @@ func (w *Watcher) ask(ask *Ask) {
 }
 
 // having returns the endpoints that have shown a block, best first. One that hangs gathers calls, and so comes last.
-func (w *Watcher) having(block order.BlockRef) []endpoint.Witness {
-	able := slices.DeleteFunc(slices.Clone(w.view.Witnesses), func(e endpoint.Witness) bool { return !e.Shows(block) })
+func (w *Watcher) having(block order.BlockRef) []endpoint.Informant {
+	able := slices.DeleteFunc(slices.Clone(w.view.Informants), func(e endpoint.Informant) bool { return !e.Shows(block) })
 	if len(able) > 0 {
 		first := w.turn % len(able)
 		able = append(able[first:], able[:first]...)
 	}
-	slices.SortStableFunc(able, func(a, b endpoint.Witness) int {
+	slices.SortStableFunc(able, func(a, b endpoint.Informant) int {
 		switch {
 		case a.Prompt == b.Prompt:
 			return cmp.Compare(w.load[a.Endpoint], w.load[b.Endpoint])

@@ -40,7 +40,7 @@ func (x *watcher) step() {
 	}
 	view := watch.View{Headers: x.set.Headers, Final: x.told.Chain.Final, Followed: x.told.Chain.Cursor.Hash != common.Hash{}}
 	view.Head, _ = x.Head()
-	view.Witnesses, view.Quorum = x.set.Witnesses(x.clock())
+	view.Informants, view.Quorum = x.set.Informants(x.clock())
 	asks, reports := x.core.Step(view, x.monotonic())
 	for _, ask := range asks {
 		x.serve(ask)

@@ -404,3 +404,26 @@ func TestTheRulesOfWatchesCatchPlantedViolations(t *testing.T) {
 		}
 	}
 }
+
+func TestOldLogsAreNotPassedOnTheWordOfAQuickEndpointThatDropsThem(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		v.faults[v.chain.nodes[0]], v.faults[v.chain.nodes[1]] = logFaults{drops: true}, logFaults{span: 1}
+		for _, e := range w.executors {
+			e.kill()
+		}
+		v.chain.nodes[1].slowBy(150 * time.Millisecond)
+		w.run(20 * time.Second)
+		w.putStop(0, stop{opening: 1, trades: 1, below: -5})
+		w.run(5 * time.Second)
+		w.startAll()
+		w.awaitArmed(30 * time.Second)
+	})
+}
+
+func TestAStopOfANewBranchIsArmedBeforeItIsFinal(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		v.set(0, stop{opening: 1, trades: 1, below: -5})
+		v.chain.reorg(2, true)
+		w.awaitArmed(2 * blockTime)
+	})
+}

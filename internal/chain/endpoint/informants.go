@@ -6,8 +6,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Witness is an endpoint that a watch may ask. Its questions are large, so it picks and counts for itself, and their times say nothing of an endpoint.
-type Witness struct {
+// Informant is an endpoint that a watch may ask. Its questions are large, so it picks and counts for itself, and their times say nothing of an endpoint.
+type Informant struct {
 	*Endpoint
 	// Highest is the highest block that it has shown.
 	Highest order.BlockRef
@@ -16,12 +16,12 @@ type Witness struct {
 }
 
 // Shows reports whether it has shown a block, or a higher one.
-func (w Witness) Shows(block order.BlockRef) bool {
+func (w Informant) Shows(block order.BlockRef) bool {
 	return w.Highest.Number > block.Number || w.Highest == block
 }
 
-// Witnesses returns the endpoints whose word counts, and how many of them must agree.
-func (s *Set) Witnesses(now time.Time) (witnesses []Witness, quorum int) {
+// Informants returns the endpoints whose word counts, and how many of them must agree.
+func (s *Set) Informants(now time.Time) (informants []Informant, quorum int) {
 	sound := 0
 	for _, e := range s.all {
 		if !e.counts() {
@@ -31,7 +31,7 @@ func (s *Set) Witnesses(now time.Time) (witnesses []Witness, quorum int) {
 		if isSound {
 			sound++
 		}
-		witnesses = append(witnesses, Witness{e, e.highest.BlockRef, isSound && !e.Budget.refuses(now)})
+		informants = append(informants, Informant{e, e.highest.BlockRef, isSound && !e.Budget.refuses(now)})
 	}
-	return witnesses, max(s.quorum(), min(sound, 2))
+	return informants, max(s.quorum(), min(sound, 2))
 }

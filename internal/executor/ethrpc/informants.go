@@ -19,14 +19,14 @@ import (
 // maxLensReply holds a full reply of the resolvers' lens, in hex.
 const maxLensReply = 1 << 20
 
-// Witnesses returns the endpoints that a watch may ask, and how many must agree.
-func (c *Client) Witnesses() (witnesses []endpoint.Witness, quorum int) {
-	c.locked(func(now time.Time) { witnesses, quorum = c.set.Witnesses(now) })
-	return witnesses, quorum
+// Informants returns the endpoints that a watch may ask, and how many must agree.
+func (c *Client) Informants() (informants []endpoint.Informant, quorum int) {
+	c.locked(func(now time.Time) { informants, quorum = c.set.Informants(now) })
+	return informants, quorum
 }
 
 // LogsOn returns what one endpoint gives for a filter, which need not match it.
-func (c *Client) LogsOn(ctx context.Context, witness *endpoint.Endpoint, filter *chain.LogFilter) ([]chain.BlockLog, error) {
+func (c *Client) LogsOn(ctx context.Context, informant *endpoint.Endpoint, filter *chain.LogFilter) ([]chain.BlockLog, error) {
 	write := func(r *request) {
 		r.method("eth_getLogs").text(`{"address":`).hex(filter.Contract[:]).text(`,"topics":[[`)
 		for i := range filter.Topics {
@@ -37,7 +37,7 @@ func (c *Client) LogsOn(ctx context.Context, witness *endpoint.Endpoint, filter 
 		}
 		r.text(`]],"fromBlock":`).quantity(filter.From).text(`,"toBlock":`).quantity(filter.To).text("}")
 	}
-	return askWitness(ctx, c, witness, func(e *remote) ([]chain.BlockLog, error) {
+	return askInformant(ctx, c, informant, func(e *remote) ([]chain.BlockLog, error) {
 		return fetchFrom(ctx, c, e, true, write, func(d *decoder, list *fastjson.Value) (logs []chain.BlockLog) {
 			d.require(list != nil && list.Type() == fastjson.TypeArray)
 			for _, v := range list.GetArray() {
@@ -49,13 +49,13 @@ func (c *Client) LogsOn(ctx context.Context, witness *endpoint.Endpoint, filter 
 }
 
 // BlockOn returns the block that one endpoint has at a height.
-func (c *Client) BlockOn(ctx context.Context, witness *endpoint.Endpoint, number uint64) (order.BlockRef, error) {
-	return askWitness(ctx, c, witness, func(e *remote) (order.BlockRef, error) { return c.blockNumbered(ctx, e, number) })
+func (c *Client) BlockOn(ctx context.Context, informant *endpoint.Endpoint, number uint64) (order.BlockRef, error) {
+	return askInformant(ctx, c, informant, func(e *remote) (order.BlockRef, error) { return c.blockNumbered(ctx, e, number) })
 }
 
 // LensOn has one endpoint run some code in the place of the lens, and returns the whole result.
-func (c *Client) LensOn(ctx context.Context, witness *endpoint.Endpoint, at order.BlockRef, code, data []byte) ([]byte, error) {
-	return askWitness(ctx, c, witness, func(e *remote) (result []byte, err error) {
+func (c *Client) LensOn(ctx context.Context, informant *endpoint.Endpoint, at order.BlockRef, code, data []byte) ([]byte, error) {
+	return askInformant(ctx, c, informant, func(e *remote) (result []byte, err error) {
 		err = c.exchange(ctx, e, batch{
 			size: 1,
 			most: maxLensReply,
@@ -68,10 +68,10 @@ func (c *Client) LensOn(ctx context.Context, witness *endpoint.Endpoint, at orde
 	})
 }
 
-// askWitness marks as chain.ErrRefused each failure that the question's size may have caused.
-func askWitness[T any](ctx context.Context, c *Client, witness *endpoint.Endpoint, ask func(*remote) (T, error)) (none T, _ error) {
+// askInformant marks as chain.ErrRefused each failure that the question's size may have caused.
+func askInformant[T any](ctx context.Context, c *Client, informant *endpoint.Endpoint, ask func(*remote) (T, error)) (none T, _ error) {
 	var e *remote
-	if c.locked(func(time.Time) { e = c.remoteOf(witness) }); e == nil {
+	if c.locked(func(time.Time) { e = c.remoteOf(informant) }); e == nil {
 		return none, errNoEndpoint
 	}
 	value, err := ask(e)
