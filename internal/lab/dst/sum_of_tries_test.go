@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -15,7 +16,7 @@ const sumsTriesFrom = 7
 func (r *record) barred() bool {
 	o, reverts := r.order(), 0
 	if o.Amends != nil { // A recovery has found these on chain.
-		reverts = o.Amends.LostReverts
+		reverts = max(0, o.Amends.LostReverts-r.lostRevertsOfEarlierRevisions())
 	}
 	for try := range o.AllTries {
 		if try.Seat != nil && try.Seat.Place == 0 && try.Inclusion.RanInVain() && try.Revision == o.NewestSpec().Revision {
@@ -26,6 +27,20 @@ func (r *record) barred() bool {
 		}
 	}
 	return o.Failure != nil || o.Disarmed == order.Cancelled || reverts > retriesOf(o.NewestSpec())
+}
+
+// lostRevertsOfEarlierRevisions counts the reverts on chain that the order shows no try for, and that a later revision has left behind.
+func (r *record) lostRevertsOfEarlierRevisions() (count int) {
+	for _, s := range r.seats {
+		shown := false
+		for try := range r.order().AllTries {
+			shown = shown || try.Slot == s.carrier.slot
+		}
+		if !shown && s.place == 0 && r.replaces(s) && s.outcomeIn(s.carrier.chain.head) == carried.Reverted {
+			count++
+		}
+	}
+	return count
 }
 
 // replaces reports whether the order has a later revision than a seat carries.
