@@ -41,6 +41,20 @@ They found that a dispute's retries ended with their follower, and the faults th
 
 Of three safeguards that were removed in turn, the core's tests noticed all. Forty seeds of the simulation noticed none, so each now has a scenario there.
 
+## Old logs behind providers
+
+Case W1 asks for 40,000 loans in 3 minutes, and a new one within two blocks and 300 ms. It was run once with stops in place of loans, which cost the resolver far less gas, by a test that was not kept.
+They lay in 40,000 blocks of the default simulated chain, behind the three ordinary providers, each of which gave 500 blocks' logs at a time. The cluster was `dev`'s, on four cores of a busy machine.
+
+| | |
+|---|---|
+| All armed | 25 s, with 738 calls for logs and 1,196 `eth_call`s, which include the triggers' |
+| A new stop meanwhile, from its block until it is armed | 136 to 761 ms in 11, where 800 are allowed |
+| A new stop afterwards | 135 to 300 ms in 8 |
+| At rest | 12 calls for logs a second: one for each endpoint and block |
+
+Two ballots of 100 are open at a time for old logs, so round trips set that pace, and not the quota.
+
 ## Aave V3
 
 A scaled debt looks like the natural version, and is not enough. A borrower can borrow back to exactly the one that was liquidated, and would be safe for ever. The resolver adds the index of the borrower's last change.
@@ -72,6 +86,6 @@ So the resolver is also the contract that orders call, and its version counts it
 - **Watches do not share calls for logs,** nor do shards.
 - **A refresh fetches the whole answer** from both endpoints, where a digest from one would do.
 - **Nothing is subscribed to.** A log is asked for when its head is seen.
-- **W1 has not been run behind providers,** nor W2 with 4,000 loans or on go-ethereum.
+- **W1 has not been run on loans,** nor W2 with 4,000 of them or on go-ethereum.
 
 None of these can make a wrong trade. Each can only leave a subject without a run.
