@@ -6,6 +6,6 @@
 
 **Cause.** `HasRoom` counted the small tags' orders from the first, and not from the limit.
 
-**Fix.** A small tag also has room until twice `max_queued` are due.
+**Fix.** A small tag also has room until twice `max_queued` are due. The first fix gave that to keys without a tag too, which doubled the limit for a client that uses none. `TestAFullQueueAnswers429` caught it.
 
 **Test.** `TestSmallTagsHaveAsMuchRoomAgain` counts them, and finds exactly twice the limit.

@@ -56,7 +56,7 @@ func (r *takenRoom) countNap(t *Ticket, sign int) {
 func (r *takenRoom) due() int { return r.tickets - r.forbidden - r.unfed }
 
 // HasRoom reports whether a due order may be accepted. Once max_queued wait, each higher priority still
-// has that much room for the tags that have only a few.
+// has that much room for the tags that have only a few. Keys without a tag get it only beside a flood, since they may be the flood.
 func (s *Scheduler) HasRoom(spec *order.Spec) bool {
 	c, most := s.Chain(spec.ChainID), s.tuning.MaxQueued
 	queued := c.takenRoom.due()
@@ -68,7 +68,7 @@ func (s *Scheduler) HasRoom(spec *order.Spec) bool {
 	}
 	own := c.lines[spec.Priority].tags[spec.Share()]
 	isSmall := own == nil || own.takenRoom < min(fewTickets, most)
-	return spec.Priority != order.Low && isSmall && (c.takenRoom.few[spec.Priority] < most || queued < 2*most)
+	return spec.Priority != order.Low && isSmall && (c.takenRoom.few[spec.Priority] < most || queued < 2*most && order.Tag(spec.Key) != "")
 }
 
 // AsWaiting counts the queued orders that count against max_waiting: stops, those that wait for the policy or for a source,
