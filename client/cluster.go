@@ -222,7 +222,7 @@ type Chain struct {
 	Endpoints []Endpoint `json:"endpoints,omitzero"`
 	// TriggerAgeMS is the age of the oldest reading of a resting trigger. It is left out while there is none.
 	TriggerAgeMS int64 `json:"trigger_age_ms,omitzero"`
-	// Blocked counts the stops that have fired and cannot run, by cause, the commonest first. Their state is waiting.
+	// Blocked counts the stops that have fired and cannot run, by cause, the commonest first. Their state is waiting. A token with a prefix is not shown it.
 	Blocked []Blocked `json:"blocked,omitzero"`
 }
 

@@ -87,6 +87,8 @@ type Sifting struct {
 type BlockedView struct {
 	Contract common.Address
 	Selector []byte
+	// Manner tells apart the causes that have one function and reason.
+	Manner string
 	// Failure is the latest of one of them.
 	Failure order.Failure
 	Stops   int

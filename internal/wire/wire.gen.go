@@ -925,14 +925,15 @@ func (z *Block) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BlockedView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = (*packedAddress)(&z.Contract).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Contract")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Selector)
+	o = msgp.AppendString(o, z.Manner)
 	o, err = z.Failure.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Failure")
@@ -984,6 +985,14 @@ func (z *BlockedView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Manner, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Manner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		bts, err = z.Failure.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Failure")
@@ -1022,7 +1031,7 @@ func (z *BlockedView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *BlockedView) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.Contract).Msgsize() + msgp.BytesPrefixSize + len(z.Selector) + z.Failure.Msgsize() + msgp.IntSize + msgp.DurationSize
+	s = 1 + (*packedAddress)(&z.Contract).Msgsize() + msgp.BytesPrefixSize + len(z.Selector) + msgp.StringPrefixSize + len(z.Manner) + z.Failure.Msgsize() + msgp.IntSize + msgp.DurationSize
 	return
 }
 

@@ -1118,7 +1118,7 @@ export interface Chain {
    */
   triggerAgeMs?: number;
   /**
-   * `blocked` counts the stops that have fired and cannot run, by cause, the commonest first. Their state is waiting.
+   * `blocked` counts the stops that have fired and cannot run, by cause, the commonest first. Their state is waiting. A token with a prefix is not shown it.
    */
   blocked?: Blocked[];
 }

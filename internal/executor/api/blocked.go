@@ -5,30 +5,26 @@ import (
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// addBlocked adds one shard's blocked stops to those of the others.
-func addBlocked(all []client.Blocked, views []wire.BlockedView) []client.Blocked {
-	for _, view := range views {
-		f := &view.Failure
-		at := slices.IndexFunc(all, func(b client.Blocked) bool {
-			manner := (&order.Failure{RevertData: string(b.RevertData)}).Manner()
-			return b.To == view.Contract && bytes.Equal(b.Selector, view.Selector) && b.Reason == string(f.Reason) && manner == f.Manner()
+// blockedOf adds up the shards' blocked stops.
+func blockedOf(ofShards []wire.BlockedView) (all []client.Blocked) {
+	var views []wire.BlockedView
+	for _, view := range ofShards {
+		at := slices.IndexFunc(views, func(v wire.BlockedView) bool {
+			return v.Contract == view.Contract && bytes.Equal(v.Selector, view.Selector) && v.Failure.Reason == view.Failure.Reason && v.Manner == view.Manner
 		})
 		if at < 0 {
-			failure := client.Failure{Reason: string(f.Reason), Detail: f.Detail}
-			if f.RevertData != "" {
-				failure.RevertData = []byte(f.RevertData)
-			}
-			at, all = len(all), append(all, client.Blocked{Failure: failure, To: view.Contract})
-			if len(view.Selector) > 0 {
-				all[at].Selector = view.Selector
-			}
+			views = append(views, view)
+		} else {
+			views[at].Add(view.Stops, view.Oldest)
 		}
-		all[at].Stops, all[at].OldestMS = all[at].Stops+view.Stops, max(all[at].OldestMS, view.Oldest.Milliseconds())
 	}
-	slices.SortStableFunc(all, func(a, b client.Blocked) int { return b.Stops - a.Stops })
+	slices.SortStableFunc(views, func(a, b wire.BlockedView) int { return b.Stops - a.Stops })
+	for _, v := range views {
+		failure := client.Failure{Reason: string(v.Failure.Reason), Detail: v.Failure.Detail, RevertData: append([]byte(nil), v.Failure.RevertData...)}
+		all = append(all, client.Blocked{Failure: failure, To: v.Contract, Selector: append([]byte(nil), v.Selector...), Stops: v.Stops, OldestMS: v.Oldest.Milliseconds()})
+	}
 	return all
 }

@@ -94,7 +94,11 @@ func (s *server) chain(x *exchange) *client.Problem {
 	if !slices.Contains(refusals, nil) {
 		return refusals[0]
 	}
-	x.sendValue(s.chainOf(id, overviews))
+	shown := s.chainOf(id, overviews)
+	if x.token.Prefix != "" { // Those failures are of anyone's orders.
+		shown.Blocked = nil
+	}
+	x.sendValue(shown)
 	return nil
 }
 
@@ -171,6 +175,7 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 	var market wire.QueueView
 	var newest uint64
 	var spent uint256.Int
+	var blocked []wire.BlockedView
 	versions := make(version, len(overviews))
 	for shard, overview := range overviews {
 		i := findChain(overview, id)
@@ -200,7 +205,7 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 			merged.Endpoints = endpointsOf(view.Quotas)
 		}
 		merged.TriggerAgeMS = max(merged.TriggerAgeMS, view.TriggerAge.Milliseconds())
-		merged.Blocked = addBlocked(merged.Blocked, view.Blocked)
+		blocked = append(blocked, view.Blocked...)
 		merged.Queued += view.Queued
 		addQueue(&merged.Queue, &view.Queue)
 		spent.Add(&spent, &chain.Spent)
@@ -208,6 +213,7 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 			market, newest = view.Queue, chain.Cursor.Number
 		}
 	}
+	merged.Blocked = blockedOf(blocked)
 	merged.Queue.DrainMS = views.timeToDrain(overviews).Milliseconds()
 	mode, set := views.limits()
 	ceilings := set

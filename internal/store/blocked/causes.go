@@ -65,6 +65,12 @@ func causeOf(spec *order.Spec, failure *order.Failure, standing standing) causeK
 	return causeKey{functionOf(spec), failure.Reason, failure.Manner(), standing}
 }
 
+// causeAt tells false preconditions apart by the function that they call. Each then has its own turns at the checks.
+func causeAt(spec *order.Spec, c *order.Condition) causeKey {
+	data := c.Probe.Data
+	return causeKey{functionOf(spec), order.PreconditionFailed, string(c.Probe.To[:]) + string(data[:min(len(data), len(function{}.selector))]), sifted}
+}
+
 // cause holds the stops that fail alike, oldest first.
 type cause struct {
 	causeKey
@@ -143,7 +149,7 @@ func (b *Book) View(now order.Time) (views []wire.BlockedView) {
 		key := c.causeKey
 		key.standing = sifted
 		if _, listed := places[key]; !listed {
-			places[key], views = len(views), append(views, wire.BlockedView{Contract: c.to, Selector: c.selector[:], Failure: c.latest})
+			places[key], views = len(views), append(views, wire.BlockedView{Contract: c.to, Selector: c.selector[:], Manner: c.manner, Failure: c.latest})
 		}
 		first, _ := c.stops.Min()
 		views[places[key]].Add(c.stops.Len(), now.Sub(first.since))

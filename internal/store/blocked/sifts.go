@@ -262,7 +262,8 @@ func (b *Book) judge(s *stop, found *wire.Sifting, block uint64, now time.Durati
 		if found.Condition == 0 {
 			since = wall
 		} else {
-			condition, key = &spec.Preconditions[found.Condition-1], causeOf(spec, &found.Failure, sifted)
+			condition = &spec.Preconditions[found.Condition-1]
+			key = causeAt(spec, condition)
 		}
 		s.doubt = noDoubt
 		b.blame(s, key, &found.Failure, since)
