@@ -72,6 +72,16 @@ These are `T1` for 10 s, in turn on 32 quiet cores, with new seeds. Every audit 
 
 The first second of each run had a p99 of 44 to 64 ms, and most others 21 to 26. An order that comes just as its block is on its way now naps for 5 ms at first, in place of 20. That was not timed by itself.
 
+`T10` was run in the same way, with the third condition and the profiler on. It is better, and **still misses its 150 ms by far.**
+
+| | p99, ms | Leader's lock held | Requests refused |
+|---|---|---|---|
+| By timestamp | 12,673, 8,061, 11,794 | 96 to 99% | 7,269, 7,476, 13,753 |
+| By arrival | 834, 4,127, 5,355 | 93 to 97% | 0, 2,202, 3,449 |
+
+In the two slower runs the leader's steps took 3.0 and 3.3 s of 10, against 1.8 in the quickest, mostly to hand out, take back and wake orders. I take those for orders that wait for a block, but did not count them.
+Lengthening the nap with the number that wait should bound that, and has not been timed. The rest of the profile is flat: applying takes about 3 s, as [before](order-cost.md).
+
 The simulation's blocks all began on the second, where the two rules agree. Each seed now draws a phase. `arrival_test.go` tries three paces at three phases: the old rule fails six of its nine cases for waiting,
 and a rule that believes every sighting fails eight of the 27 for hiding a change.
 
