@@ -86,8 +86,8 @@ type Subject struct {
 	SinceBlock uint64 `json:"since_block,omitzero" jsonschema_extras:"x-bigint=true"`
 	// Until is when a cooling subject gets its next run.
 	Until time.Time `json:"until,omitzero"`
-	// LastRun is the key of its newest run.
-	LastRun string `json:"last_run,omitzero"`
+	// Run is the key of its open run of that version or, if it has none, of its newest run.
+	Run string `json:"run,omitzero"`
 }
 
 // SubjectPage is a page of a watch's subjects. It may be short, or empty.

@@ -169,8 +169,9 @@ type SubjectView struct {
 	Block uint64
 	// Until is when a subject that is Cooling gets its next run.
 	Until order.Time
-	// Runs is the number of its last run.
+	// Runs is the number of its last run, and Run the key of the open one that has its version, or else of that last one.
 	Runs uint64
+	Run  string
 	// TradesAgain means that State is only supposed, and that a subject which has traded and is owed nothing more would get a run.
 	TradesAgain bool
 }

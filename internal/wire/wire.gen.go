@@ -17192,8 +17192,8 @@ func (z *StoreView) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SubjectView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Subject.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Subject")
@@ -17217,6 +17217,7 @@ func (z *SubjectView) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Runs)
+	o = msgp.AppendString(o, z.Run)
 	o = msgp.AppendBool(o, z.TradesAgain)
 	return
 }
@@ -17286,6 +17287,14 @@ func (z *SubjectView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Run, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		z.TradesAgain, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "TradesAgain")
@@ -17308,7 +17317,7 @@ func (z *SubjectView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SubjectView) Msgsize() (s int) {
-	s = 1 + z.Subject.Msgsize() + z.State.Msgsize() + (*packedHash)(&z.Version).Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.Uint64Size + z.Until.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Subject.Msgsize() + z.State.Msgsize() + (*packedHash)(&z.Version).Msgsize() + msgp.StringPrefixSize + len(z.Detail) + msgp.Uint64Size + z.Until.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Run) + msgp.BoolSize
 	return
 }
 

@@ -1237,9 +1237,9 @@ export interface Subject {
    */
   until?: Date;
   /**
-   * `lastRun` is the key of its newest run.
+   * `run` is the key of its open run of that version or, if it has none, of its newest run.
    */
-  lastRun?: string;
+  run?: string;
 }
 
 /**

@@ -26,16 +26,13 @@ const (
 
 var previewRule = ruleFor[client.PreviewInput]("PreviewInput")
 
-func subjectOf(watch string, view *wire.SubjectView) client.Subject {
+func subjectOf(view *wire.SubjectView) client.Subject {
 	s := client.Subject{
-		Subject: view.Subject.String(), State: view.State.String(), Detail: view.Detail, SinceBlock: view.Block,
+		Subject: view.Subject.String(), State: view.State.String(), Detail: view.Detail, SinceBlock: view.Block, Run: view.Run,
 		Version: new(uint256.Int).SetBytes32(view.Version[:]).Dec(),
 	}
 	if view.Until != 0 {
 		s.Until = view.Until.Std()
-	}
-	if view.Runs != 0 {
-		s.LastRun = order.RunKey(watch, view.Subject, view.Runs)
 	}
 	return s
 }
@@ -75,7 +72,7 @@ func (s *server) subject(x *exchange) *client.Problem {
 	} else if len(reply.Subjects) == 0 {
 		return problem(client.CodeNotFound, "the watch %s has no subject %s: no log that it has read names that, or it has been closed for a day", name, subject)
 	}
-	sendList(x, "runs", reply.Page(), appendOrder, `,"subject":`+string(appendValue(nil, subjectOf(name, &reply.Subjects[0]))))
+	sendList(x, "runs", reply.Page(), appendOrder, `,"subject":`+string(appendValue(nil, subjectOf(&reply.Subjects[0]))))
 	return nil
 }
 
@@ -107,7 +104,7 @@ func (s *server) subjects(x *exchange) *client.Problem {
 	if len(views) > q.Limit {
 		views, last = views[:q.Limit], views[q.Limit-1].Subject
 	}
-	x.sendValue(client.SubjectPage{Subjects: convertEach(views, func(view *wire.SubjectView) client.Subject { return subjectOf(q.Name, view) }), Next: last.String()})
+	x.sendValue(client.SubjectPage{Subjects: convertEach(views, subjectOf), Next: last.String()})
 	return nil
 }
 
@@ -217,7 +214,7 @@ func appendPreview(b []byte, watch string, block uint64, unexamined int, answers
 		view := views[a.Subject]
 		o = separate(o, i)
 		o.open()
-		o = appendValue(o.name("subject"), subjectOf(watch, &view))
+		o = appendValue(o.name("subject"), subjectOf(&view))
 		if view.TradesAgain {
 			o.raw("trades_again", "true")
 		}

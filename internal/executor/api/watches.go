@@ -250,7 +250,7 @@ func addShardsPart(w *client.Watch, newest *order.Watch, overview *wire.Overview
 	}
 	n.Dropped, w.Runs, w.ReadToBlock, w.LagBlocks = n.Dropped+view.Dropped, w.Runs+view.Runs, min(w.ReadToBlock, view.ReadTo), max(w.LagBlocks, view.Lag)
 	if view.Bad != nil && w.Bad == nil {
-		w.Bad = new(subjectOf(newest.Name, view.Bad))
+		w.Bad = new(subjectOf(view.Bad))
 	}
 	if w.Removing = w.Removing && view.Removing; !view.Watch.Equal(newest) {
 		return "it has an earlier definition; change the watch again"

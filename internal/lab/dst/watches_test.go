@@ -39,12 +39,13 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 	if o.Adoption != nil {
 		return
 	}
+	isSigned := old.HasSlot() || old.HasOpenTry()
 	r.cancelling = r.cancelling || o.CancelledBy == remover
 	for number := o.Spec.MinBlock - min(o.Spec.MinBlock, v.chain.finality); o.Failure != nil && o.Failure.Reason == order.Cancelled && number <= v.chain.head.Number+v.chain.finality; number++ {
 		r.cancelling = r.cancelling || slices.ContainsFunc(v.chain.atHeight[number], func(b *block) bool {
 			now := v.owedAt(b, stopID(subject), common.Address{})
 			name := tradeName(now.id, now.version)
-			return !bytes.Contains(o.Spec.Call.Data, []byte(name)) || v.tradesBy(b)[name] > 0
+			return !bytes.Contains(o.Spec.Call.Data, []byte(name)) || v.tradesBy(b)[name] > 0 || isSigned && !v.owedAt(b, stopID(subject), v.definition.Resolver).isIn(o.Spec)
 		})
 	}
 	if !slices.ContainsFunc(r.sent, o.Spec.Equal) {
@@ -53,7 +54,8 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 		k.w.counts["runs and their revisions"]++
 		k.equalCalls[stem(o.Spec.Call.Data)] = true // The next run of its version makes the same call.
 	}
-	if r.unreplayed = r.unreplayed && o.Spec.Equal(old.Spec); !o.HasSlot() || old.HasSlot() || o.SignedIn == 0 || old.TryIn(o.Slot()) >= 0 {
+	bumped := old.HasSlot() && o.HasSlot() && o.Slot() == old.Slot() && !o.Ended() && len(o.Attempts) > len(old.Attempts) && o.Newest().Kind == order.FeeBump
+	if r.unreplayed = r.unreplayed && o.Spec.Equal(old.Spec); !bumped && (!o.HasSlot() || old.HasSlot() || o.SignedIn == 0 || old.TryIn(o.Slot()) >= 0) {
 		return
 	}
 	// The answer's block may itself be max_head_age old, and the check follows it. A halted or idle chain's head is never too old.
@@ -358,6 +360,22 @@ func TestTheSlowRoundGivesACrowdedSubjectThePlaceOfOneThatHasClosed(t *testing.T
 		w.putStop(0, stop{opening: 1})
 		require(w.until(25*time.Second, func() bool { return len(v.tradesBy(v.chain.head)) == 1 }), "it has not traded:%s", lazy(w.describe))
 	})
+}
+
+func TestOnlyARunThatIsStillOwedIsBumpedIntoABlock(t *testing.T) {
+	for name, then := range map[string]stop{"owed": {opening: 1, trades: 1, dueAtOnce: true}, "closed": {opening: 1}, "moved": {opening: 1, edits: 1, trades: 1, below: -5}} {
+		t.Run(name, func(t *testing.T) {
+			watchedScenario(t, func(w *world, v *venue) {
+				v.chain.tipFloor = 5 * usualTip
+				w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true})
+				w.await("its signature", func() bool { return len(w.checker.slots) > 0 })
+				w.putStop(0, then)
+				w.run(30 * time.Second)
+				require((len(v.tradesBy(v.chain.head)) == 1) == (name == "owed"), "the trades are %v", v.tradesBy(v.chain.head))
+				w.awaitArmed(10 * time.Second)
+			})
+		})
+	}
 }
 
 func TestADisputedSubjectIsAskedAboutAgainByTheNextFollower(t *testing.T) {

@@ -78,7 +78,7 @@ func (l *Leader) journal(write *wire.Journal) {
 		l.early.waiting = append(l.early.waiting, write)
 		return
 	}
-	write = named
+	write = l.withoutUnansweredBumps(named)
 	applied := l.schedule.Writing(ln.queue, write, l.now)
 	failpoint.Reach(failpoint.BeforePropose)
 	ln.proposed[write.Write%writesRemembered] = write.Write

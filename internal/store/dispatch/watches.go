@@ -304,6 +304,33 @@ func (l *Leader) answerWait(o *order.Order) time.Duration {
 	return unarmedRetry
 }
 
+// withoutUnansweredBumps leaves out the fee bumps of runs that lack a fresh answer, which it asks for. Their holder signs them again.
+// The bump of a run that has been disowned stays, since the ledger answers that with a no-op.
+func (l *Leader) withoutUnansweredBumps(write *wire.Journal) *wire.Journal {
+	unanswered := func(signed wire.Signed) (waits bool) {
+		if signed.Tx.Kind != order.FeeBump {
+			return false
+		}
+		var runs []*order.Order
+		if slot := l.ledger.At(order.Slot{Lane: write.Lane, Nonce: signed.Tx.Nonce}); slot != nil {
+			runs = l.ledger.RunsIn(slot)
+		}
+		if slices.ContainsFunc(runs, l.ledger.IsDisowned) {
+			return false
+		}
+		for _, o := range runs {
+			waits = l.answerWait(o) > 0 || waits
+		}
+		return waits
+	}
+	if !l.ledger.HasWatches() {
+		return write
+	}
+	kept := *write
+	kept.Txs = slices.DeleteFunc(slices.Clone(write.Txs), unanswered)
+	return &kept
+}
+
 // isWatchs reports whether a key is a run's, or is kept for one. Before version 8 a client could take such a key.
 func (l *Leader) isWatchs(key string) bool {
 	if !order.HasWatchTag(key) || l.ledger.Version() < order.WatchesFrom {

@@ -58,15 +58,21 @@ func (l *Leader) watchViews() (views []wire.WatchView) {
 			view.Lag = c.Cursor.Number - min(view.ReadTo, c.Cursor.Number)
 		}
 		if s := saved.FirstBad(); s != "" {
-			view.Bad = new(subjectView(s, saved.Subject(s)))
+			view.Bad = new(l.subjectView(saved.Watch, s, saved.Subject(s)))
 		}
 		views = append(views, view)
 	}
 	return views
 }
 
-func subjectView(s order.Subject, r *subject.Record) wire.SubjectView {
-	return wire.SubjectView{Subject: s, State: r.State, Version: r.Version, Detail: r.Detail, Block: r.Since.Number, Until: r.Until, Runs: r.Runs}
+func (l *Leader) subjectView(w *order.Watch, s order.Subject, r *subject.Record) wire.SubjectView {
+	view := wire.SubjectView{Subject: s, State: r.State, Version: r.Version, Detail: r.Detail, Block: r.Since.Number, Until: r.Until, Runs: r.Runs}
+	if run := r.RunOf(r.Version); run != nil {
+		view.Run = l.ledger.World(w.ChainID).Run(run.ID).Spec.Key
+	} else if r.Runs != 0 {
+		view.Run = order.RunKey(w.Name, s, r.Runs)
+	}
+	return view
 }
 
 func (l *Leader) warnOfWatches() {
@@ -107,7 +113,7 @@ func (l *Leader) subjects(q *wire.WatchQuery) *wire.Reply {
 			break
 		}
 		if reply.Last = string(s); q.State == 0 || q.State == record.State {
-			reply.Subjects = append(reply.Subjects, subjectView(s, record))
+			reply.Subjects = append(reply.Subjects, l.subjectView(w.Watch, s, record))
 		}
 	}
 	return reply
@@ -119,7 +125,7 @@ func (l *Leader) oneSubject(w *ledger.Watch, s order.Subject) *wire.Reply {
 	if record == nil {
 		return reply
 	}
-	reply.Subjects = []wire.SubjectView{subjectView(s, record)}
+	reply.Subjects = []wire.SubjectView{l.subjectView(w.Watch, s, record)}
 	last := record.Runs
 	for last < record.Runs+ledger.MaxPage && l.ledger.Order(order.RunKey(w.Watch.Name, s, last+1)) != nil { // It was forgotten, and has had no run since.
 		last++
@@ -147,7 +153,7 @@ func (l *Leader) suppose(q *wire.WatchQuery) *wire.Reply {
 		}
 		l.completeAnswer(&a)
 		would, again := l.ledger.Suppose(q.Change.To, &a, l.now.Wall)
-		view := subjectView(a.Subject, cmp.Or(would, &subject.Record{State: order.Closed})) // It may be due to be forgotten.
+		view := l.subjectView(q.Change.To, a.Subject, cmp.Or(would, &subject.Record{State: order.Closed})) // It may be due to be forgotten.
 		view.TradesAgain = again
 		reply.Subjects = append(reply.Subjects, view)
 	}

@@ -83,6 +83,9 @@ func (l *Ledger) attempt(c *chain, ln *lane, signed *wire.Signed, checked order.
 	if !l.signsFor(o, ln.ID, signed, proven.signs == o) {
 		return ErrCall
 	}
+	if signed.Tx.Kind == order.FeeBump && !l.runsAreOwed(o) {
+		return ErrStopped
+	}
 	if !l.legallyWithin(&ln.Halts, func() { l.record(ln, o, signed, checked) }) {
 		return ErrIllegal
 	}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger/subject"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -25,6 +27,42 @@ func (l *Ledger) isOwed(o *order.Order) bool {
 	}
 	w := l.Watch(name)
 	return w != nil && w.Subject(s) != nil && w.Subject(s).Arms(o, w.Generation)
+}
+
+// RunsIn returns the runs that the call in a slot could still make.
+func (l *Ledger) RunsIn(slot *order.Order) (runs []*order.Order) {
+	if !l.HasWatches() {
+		return nil
+	}
+	orders := []*order.Order{slot}
+	if slot.IsCarrier() {
+		orders = slices.DeleteFunc(l.members(slot), func(o *order.Order) bool { return !isOpenIn(o, slot.ID) })
+	}
+	return slices.DeleteFunc(orders, func(o *order.Order) bool {
+		name, _ := l.RunOf(o)
+		return name == "" || o.Ended() || succeeded(o)
+	})
+}
+
+// runsAreOwed reports whether the call in a slot may be signed again. It cancels each run there that the resolver has since
+// owed on other terms, or not at all, so that the slot gets a no-op in place of the fee bump that would have had it mined.
+func (l *Ledger) runsAreOwed(slot *order.Order) bool {
+	unowed := slices.DeleteFunc(l.RunsIn(slot), l.isOwed)
+	for _, o := range unowed {
+		if l.IsDisowned(o) {
+			l.legally(func() {
+				l.stop(l.order(o.ID), &order.Failure{Reason: order.Cancelled, Detail: "its call needed a fee bump, and its watch's resolver no longer owes it on those terms"})
+			})
+		}
+	}
+	return len(unowed) == 0
+}
+
+// IsDisowned reports whether a run's resolver has answered otherwise than with its terms. One that has no answer has not.
+func (l *Ledger) IsDisowned(o *order.Order) bool {
+	name, s := l.RunOf(o)
+	w := l.Watch(name)
+	return w != nil && w.Subject(s) != nil && w.Subject(s).Disowns(o.ID, w.Generation)
 }
 
 // countLive follows an order into memory or out of it. Either version may be nil.

@@ -343,3 +343,24 @@ func TestADelayedCopyOfAChangeUndoesNoLaterOne(t *testing.T) {
 		r.change(remove, "changed since")
 	})
 }
+
+func TestARunThatIsNoLongerOwedGetsANoopInPlaceOfItsBump(t *testing.T) {
+	for _, route := range []common.Address{noGuard, guardA} {
+		for name, other := range map[string]wire.Answer{"nothing": says(1, wire.OwesNothing), "other terms": owes(1, 0, "new"), "unknown": says(1, wire.OwesUnknown)} {
+			runWatched(t, func(r *guardRig) {
+				r.answer(owes(1, 0, ""))
+				must.Do(r, r.try(laneA, route, runKey(1, 1)))
+				slot := order.Slot{Lane: laneA}
+				must.Do(r, r.replace(slot, order.FeeBump))
+				if r.answer(other); r.replace(slot, order.FeeBump) == nil || (r.At(slot).Failure == nil) != (name == "unknown") {
+					r.Fatalf("after an answer of %s, the slot has %d attempts and the failure %v", name, len(r.At(slot).Attempts), r.At(slot).Failure)
+				}
+				must.Do(r, r.replace(slot, order.Noop))
+				r.include(laneA)
+				r.finalize()
+				r.answer(owes(1, 0, "new"))
+				r.trade(runKey(1, r.record(1).Runs))
+			})
+		}
+	}
+}

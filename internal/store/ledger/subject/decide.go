@@ -126,8 +126,8 @@ func (r *Record) hear(on Occasion, world World) {
 // signed reports whether a call of the order can still be mined, or has been.
 func signed(o *order.Order) bool { return o.HasSlot() || o.HasOpenTry() }
 
-// leave notes which runs the answer does not owe, and cancels those that no reorg can bring back. One that is signed is left to its try,
-// since a cancellation would cost it, and the rest of its carrier, a no-op.
+// leave notes which runs the answer does not owe, and cancels those that no reorg can bring back. One that is signed is left to its try
+// until that needs a fee bump, since a cancellation would cost it, and the rest of its carrier, a no-op.
 func (p *Plan) leave(on Occasion, world World) {
 	for i := range p.Record.Open {
 		switch run := &p.Record.Open[i]; {
@@ -153,7 +153,8 @@ func (p *Plan) cancelFirst(world World, chosen func(Run) bool) bool {
 	return true
 }
 
-func (r *Record) runOf(version common.Hash) *Run {
+// RunOf returns the open run of a version, or nil.
+func (r *Record) RunOf(version common.Hash) *Run {
 	if i := slices.IndexFunc(r.Open, func(run Run) bool { return run.Version == version }); i >= 0 {
 		return &r.Open[i]
 	}
@@ -162,7 +163,7 @@ func (r *Record) runOf(version common.Hash) *Run {
 
 func (p *Plan) owe(on Occasion, world World) {
 	r := p.Record
-	run := r.runOf(on.Version)
+	run := r.RunOf(on.Version)
 	if world.Traded(on.Spec) {
 		p.cancelFirst(world, func(run Run) bool { return run.Version == on.Version })
 		r.show(order.Traded, "the resolver still owes a version that has traded")
@@ -224,7 +225,7 @@ func (p *Plan) Submitted(status wire.Status, o *order.Order) {
 	case p.Action == Create:
 		r.Open = append(r.Open, Run{ID: o.ID, Version: r.Version, Terms: r.Terms})
 	default:
-		run := r.runOf(r.Version)
+		run := r.RunOf(r.Version)
 		run.Terms, run.Revision = r.Terms, o.NewestSpec().Revision
 	}
 }

@@ -56,6 +56,14 @@ func (r *Record) Arms(o *order.Order, generation uint64) bool {
 		slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == o.ID && run.Terms == r.Terms && run.Revision == o.Spec.Revision })
 }
 
+// Disowns reports whether an answer that was given to a generation of the watch differs from an open run's terms.
+func (r *Record) Disowns(id order.ID, generation uint64) bool {
+	answered := r.Generation == generation && r.State != order.Unresolved
+	return slices.ContainsFunc(r.Open, func(run Run) bool {
+		return run.ID == id && (run.Left != order.BlockRef{} || answered && run.Terms != r.Terms)
+	})
+}
+
 // Lists reports whether an order is one of the open runs.
 func (r *Record) Lists(id order.ID) bool {
 	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == id })
