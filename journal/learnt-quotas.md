@@ -6,6 +6,7 @@ Three bugs came from how a learnt limit aged. It outlasted the refusals that had
 
 - A limit *lapses* after 600 ms in which no call was refused and no order waited. It is then only where the next burst begins, and is remembered for ten minutes.
 - From there the budget doubles as fast as it is spent, until the provider refuses calls or has taken more than that limit would let it.
+- But if orders waited for it while no call was refused, the next burst [levels off there](#a-bursts-first-two-seconds).
 - A limit under which refusals never ceased may be a passing trouble. It is tested in that way even in a backlog.
 - The lowest limit that is learnt is one call a second. It was 15.
 - While one endpoint's budget grows past what was found, the others level off.
@@ -44,10 +45,29 @@ One run of a tester's script with a reorg reported four accepted orders as lost.
 | 2 | 24.8; 20.8 | 26.1; 22.3 |
 | 3 | 26.0; 21.2 | 25.9; 21.5 |
 
+## A burst's first two seconds
+
+In `R1` on Base, 68% of calls were refused in the 2 s after the price move, and 29% with the quotas stated. `refused_at_first` is that share.
+
+**With a stated quota.** A leader that had seen no check took an order to cost two calls and a send. A first check goes to all three endpoints, and cost five times that. It now assumes five calls on each until one has shown otherwise. That left 1.5% refused, in one run.
+
+**With one that was learnt a minute before.** The burst began at the remembered limit, but doubled it every 200 ms on all endpoints at once. The simulation, with three providers of 300 calls a second and two bursts of 1,000 orders, on three to six seeds:
+
+| The second burst | Refused in its first 2 s | Calls refused after that | The rest took, s |
+|---|---|---|---|
+| Doubles at once | 59 to 70% | 3,500 to 6,800 | 14.7 to 17.0 |
+| Levels off for 1.5 s, and then doubles one endpoint at a time | None | 2,200 to 7,200 | 15.2 to 17.2 |
+| Starts the slow growth afresh, at 90% of the limit | None | None | 12.8 to 15.3 |
+| **Starts it at the limit** | None | 300 to 700 | 12.3 to 13.5 |
+
+The second row meets the target, and only moves the refusals past the time that it measures. The third leaves a quarter of the quota unused in the package's model. On real processes the last had no call refused in the first 2.5 s of a second burst, in one run.
+
+**What it costs.** A limit may have gone since, as after a provider's brown-out during a backlog. For ten minutes a burst of normal orders then needs up to 15 s to double it, where it needed about one. If urgent orders wait, it doubles at once as before, and meets those refusals. A first burst with no stated quota is no better than it was, so `init` and `doctor` ask for one.
+
 ## The model's rig changed
 
 In the package's own model, a lane said that it was held back whenever it checked no order, even with room and nothing to do. So no limit could ever lapse there. It now says so only when it has no room, as the real endpoints do. No test's limit changed.
 
 ## Left open
 
-Bugs [571](bug-571-lines-at-ten-calls-a-second.md) and [516](bug-516-quota-stated-later.md).
+Bug [571](bug-571-lines-at-ten-calls-a-second.md).

@@ -173,6 +173,7 @@ func (c *initCmd) explain(cluster *config.Cluster, plan setup.Plan, founded bool
 		}
 	}
 	if len(plan.Chains) > 0 {
+		fmt.Println("State each provider's quota in a [[chain.quota]] table, as docs/chains.md shows. Otherwise a first burst finds it by refusals.")
 		fmt.Println("Fund the addresses that `kestrel key list` shows, and review each chain's allow list.")
 	}
 	return nil

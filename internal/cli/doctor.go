@@ -69,6 +69,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		show("all", append(survey.Together, tryTreasury(ctx, urls, cluster.Keys, &chain.Policy.Treasury)...))
 		show("all", tryUsedKeys(ctx, urls, cluster.Keys))
 		show("all", unbatchedEntries(&chain.Policy))
+		show("all", unstatedQuotas(urls, chain.Quotas))
 		if survey.GasLimit > 0 {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))
 			_, _ = fmt.Fprintf(out, "  At most %.0f orders of %d gas a second, by the blocks' gas limit and the keys. A provider's quota may allow fewer.\n",

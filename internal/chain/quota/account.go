@@ -49,8 +49,8 @@ type Account struct {
 	promisedAt time.Time
 	// prepaid is the units that checks have paid for sends that are yet to go.
 	prepaid float64
-	// The latest checks took checkUnits for so many orders.
-	checkUnits, orders float64
+	// The latest checks took checkCalls for so many orders. They are counted in calls of eth_call, since a plan can change the units.
+	checkCalls, orders float64
 
 	// The last block had so many receipts of ours, and picks means that the next one's are to be picked.
 	ours  int
@@ -220,7 +220,7 @@ func (a *Account) Answered(kind Kind, through, refused float64, repeat bool) {
 	}
 	a.through[kind] += through
 	if purse(kind) == Check {
-		a.checkUnits += through
+		a.checkCalls += through / a.Plan.callWeight()
 	}
 }
 
@@ -235,14 +235,18 @@ func (a *Account) MostCalls(kind Kind) int {
 
 // OrderCalls returns what an order has lately added to a check, in calls of eth_call. It is too low where checks were refused or spared.
 func (a *Account) OrderCalls() float64 {
-	return max((a.checkUnits/a.Plan.callWeight()+firstOrderCalls)/(a.orders+1), 1)
+	return max((a.checkCalls+firstOrderCalls)/(a.orders+1), 1)
 }
 
 // OrdersPerSecond returns how many orders some endpoints' quotas can check and send, if they do nothing else. It is infinite if one has no limit.
 func OrdersPerSecond(accounts []*Account) (orders float64) {
 	var calls float64
 	for _, a := range accounts {
-		calls += a.checkUnits / a.Plan.callWeight() / (a.orders + 1)
+		if a.orders == 0 { // A burst's first checks go to every endpoint.
+			calls += firstOrderCalls
+		} else {
+			calls += a.checkCalls / (a.orders + 1)
+		}
 	}
 	for _, a := range accounts {
 		if !a.Limited() {
@@ -282,7 +286,7 @@ func (a *Account) Promise(orders int, urgent bool, now time.Time) {
 		a.promised = 0
 	}
 	a.promised, a.promisedAt, a.urgent = a.promised+float64(orders)*a.OrderCalls()*a.Plan.callWeight(), now, urgent
-	a.checkUnits, a.orders = costMemory*a.checkUnits, costMemory*a.orders+float64(orders)
+	a.checkCalls, a.orders = costMemory*a.checkCalls, costMemory*a.orders+float64(orders)
 }
 
 // Prepay has a check that begins while signed transactions wait pay for its own sends. Those would otherwise keep the credit

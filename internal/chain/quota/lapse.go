@@ -4,7 +4,8 @@ import "time"
 
 // Refusals show a limit only while they last. So a learnt one lapses once they have ended and no order waits for it, and is then only
 // where the next burst begins. The budget doubles as fast as it is spent while work waits, until the provider refuses some or has taken more
-// than that limit would let it. See journal/learnt-quotas.md.
+// than that limit would let it. But a limit that orders have waited for, with no refusal, is likely a true one. The next burst levels
+// off there, unless urgent orders wait. See journal/learnt-quotas.md.
 
 const (
 	// calmAfter is how long no call must have been refused, and no order have waited, for a limit to lapse.
@@ -13,8 +14,8 @@ const (
 	remembered = 10 * time.Minute
 )
 
-// demand says whether the budget has just held back checks or sends, and whether any work at all.
-type demand struct{ orders, any bool }
+// demand says whether the budget has just held back checks or sends, urgent checks, and any work at all.
+type demand struct{ orders, urgent, any bool }
 
 // lapse is what decides whether a found limit still holds.
 type lapse struct {
@@ -26,6 +27,8 @@ type lapse struct {
 	spent float64
 	// excess is the units that have lately got through beyond any limit that is alike.
 	excess float64
+	// bound means that orders have waited for the limit while no call was refused.
+	bound bool
 }
 
 func (l *lapse) hasCome() bool { return l.boost > 0 }
@@ -47,12 +50,15 @@ func (e *estimate) review(round tally, held demand, lasted time.Duration, now ti
 	// A passing trouble leaves a backlog too, so one on trial is put to the test as soon as the provider has saved up again.
 	afterCalm := now.Sub(e.refusedAt) >= trueCalm
 	isDoubted := e.onTrial && afterCalm && e.phase == watching && round.refused == 0
+	l.bound = !e.onTrial && (l.bound || held.orders && afterCalm && !l.hasCome())
 	switch {
 	case e.grown(now) == 0, l.hasCome() && l.excess > most*window.Seconds():
 		e.found, e.lapse = 0, lapse{neededAt: l.neededAt}
 	case l.hasCome() && round.refused > 0:
 		isProved := afterCalm && l.boost > 1
 		e.foundAt, e.onTrial, l.boost = now, e.onTrial && !isProved, 0
+	case l.boost == 1 && l.bound && held.orders && !held.urgent:
+		e.foundAt, l.boost = now.Add(-e.growth()/2), 0 // At that age it has just grown to what was found.
 	case l.hasCome() && held.any:
 		l.raise(round.through, e.grown(now)*roundPeriod.Seconds())
 	case l.hasCome():

@@ -3,8 +3,6 @@ package quota
 import (
 	"testing"
 	"time"
-
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
 // Bug 477.
@@ -112,13 +110,30 @@ func TestALaterBurstBeginsAtTheQuotaThatTheLastOneFound(t *testing.T) {
 	}
 }
 
-func TestOpenBug516StatingAQuotaLeavesWhatACheckIsTakenToCost(t *testing.T) {
-	knownbug.Expect(t, 516, "an order took")
+// Bug 516.
+func TestStatingAQuotaLeavesWhatACheckIsTakenToCost(t *testing.T) {
 	c := newCluster(1e9)
 	c.run(time.Second)
 	a := &c.accounts[0]
 	before := a.OrderCalls()
 	if a.Plan = (Plan{PerSecond: 140}); a.OrderCalls() != before {
 		t.Errorf("an order took %.1f calls, and now takes %.1f", before, a.OrderCalls())
+	}
+}
+
+func TestAQuotaThatWasLiftedBetweenTwoBurstsIsOutgrown(t *testing.T) {
+	for name, c := range map[string]struct {
+		urgent int
+		within time.Duration
+	}{"by normal orders": {0, 15 * time.Second}, "by urgent ones": {16, 2 * time.Second}} {
+		cluster := newCluster(10_000)
+		cluster.run(30 * time.Second)
+		cluster.mostOrders = 0
+		cluster.run(time.Minute)
+		cluster.perSecond, cluster.mostOrders, cluster.urgent = 1e6, 40, c.urgent
+		cluster.run(c.within)
+		if _, sum, _ := cluster.run(time.Second); sum < 20_000 {
+			t.Errorf("%s: after %s, %.0f units a second get through", name, c.within, sum)
+		}
 	}
 }

@@ -79,6 +79,7 @@ func (p *Pool) endRound(least float64, now time.Time) {
 	for _, m := range p.members {
 		waits := &m.last.Held
 		held.orders = held.orders || waits[Send] || waits[Urgent] || waits[Check]
+		held.urgent = held.urgent || waits[Urgent]
 		held.any = held.any || slices.Contains(waits[:], true)
 		for kind := range Kinds {
 			m.use[kind] += (m.spent[kind]/lasted - m.use[kind]) * min(lasted/smoothing.Seconds(), 1)

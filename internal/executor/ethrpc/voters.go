@@ -46,3 +46,13 @@ func isPublic(host string) bool {
 	dot := strings.LastIndexByte(host, '.')
 	return dot >= 0 && !slices.Contains([]string{"localhost", "local", "internal", "lan", "svc"}, host[dot+1:])
 }
+
+// Providers returns the places of the URLs that are used, and whose hosts may be a provider's.
+func Providers(urls []string) (places []int) {
+	for place, url := range urls {
+		if publicHost(url) != "" && voterOf(urls, place) == place {
+			places = append(places, place)
+		}
+	}
+	return places
+}

@@ -39,6 +39,8 @@ type following struct {
 	symptoms symptoms
 	covers   covers
 	looks    looks
+	// seekingSince is zero unless the follower is going back for the start of a reorg.
+	seekingSince time.Duration
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
 	omitted []*laneState
 	// ownersDue is when their nonces are next read.
@@ -113,6 +115,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 		propose = l.proposePaced
 	}
 	var answer *ledger.Followed
+	minedBefore := c.minedSlots()
 	c.advance.applying = true
 	for i, op := range ops {
 		propose(op, func(out ledger.Outcome) {
@@ -123,6 +126,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 				l.schedule.Followed(c.queue, seen.Loads, from, l.now)
 				c.looks.followed(seen, c.state.Cursor, l.now.Monotonic)
 				c.answered(seen, answer, l.now.Monotonic)
+				c.noteReorg(answer, minedBefore, l.now.Monotonic)
 				l.creditTopUps(c, seen)
 				c.matched = c.matched || seen.Compared && !ruled.Compared && !answer.Stopped && seen.At == c.state.Cursor
 				l.observed(c, s, *answer)

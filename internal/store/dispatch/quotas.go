@@ -9,11 +9,15 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // quotaPatience is how long a quota may hold back following or sends without a warning.
 const quotaPatience = 10 * time.Second
+
+// seekPatience is how long the search for a reorg's start may hold back new orders.
+const seekPatience = 2 * time.Second
 
 // quotas holds the budget of each RPC endpoint, by its chain and its place in that chain's list.
 type quotas map[uint64]quota.Pools
@@ -42,14 +46,37 @@ func (q quotas) pool(use *wire.Use) *quota.Pool {
 	return q[use.ChainID].Of(use.Place)
 }
 
-// signedWait reports whether a signed transaction of a chain waits for quota, in any shard.
+// signedWait reports whether a signed transaction of a chain waits for quota, in any shard. It takes those that
+// a reorg is about to reopen to do so, since new calls would stand behind them and take their quota.
 func (l *Leader) signedWait(chainID uint64) bool {
+	if c := l.chain(chainID); c.seekingSince != 0 && l.now.Monotonic-c.seekingSince < seekPatience && c.queue.OrderTime() != 0 {
+		return true
+	}
 	for _, pool := range l.quotas[chainID] {
 		if pool.SignedWait(l.quotaClock()) {
 			return true
 		}
 	}
 	return false
+}
+
+func (c *chainState) minedSlots() (count int) {
+	for _, ln := range c.lanes {
+		count += int(ln.state.Mined)
+	}
+	return count
+}
+
+// noteReorg takes the ledger's answer to an observation. Slots that it has reopened need quota before their lanes can say so.
+func (c *chainState) noteReorg(answer *ledger.Followed, minedBefore int, now time.Duration) {
+	if reopened := minedBefore - c.minedSlots(); reopened > 0 {
+		c.queue.Owe(reopened, now)
+	}
+	if answer.Stopped && answer.Next <= c.state.Cursor.Number {
+		c.seekingSince = cmp.Or(c.seekingSince, now)
+	} else {
+		c.seekingSince = 0
+	}
 }
 
 // quotaViews describes the endpoints of a chain that executors report on.

@@ -63,9 +63,14 @@ type pacing struct {
 
 // charge takes account of a batch that goes out. Each executor spends its part of a quota in lumps, and only the leader can keep those apart.
 func (p *pacing) charge(b *batch) {
-	p.paidAt = min(max(p.paidAt, b.handedAt)+time.Duration(b.slots())*p.orderTime, b.handedAt+longestUnpaid)
+	p.Owe(b.slots(), b.handedAt)
 	b.simulated = b.simulatedGas()
 	p.gasWindow.handed(b)
+}
+
+// Owe takes account of slots that are to be checked and sent.
+func (p *pacing) Owe(slots int, now time.Duration) {
+	p.paidAt = min(max(p.paidAt, now)+time.Duration(slots)*p.orderTime, now+longestUnpaid)
 }
 
 // pacedUntil returns when the next batch may go.
