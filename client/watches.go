@@ -116,6 +116,8 @@ type Preview struct {
 	Subjects []Previewed `json:"subjects"`
 	// Unexamined counts the traded and closed subjects that it has not resolved, and that may trade again too.
 	Unexamined int `json:"unexamined"`
+	// UnseenEvents are those of which no recent log was found. Each is rare, or is not declared as its contract has it.
+	UnseenEvents []string `json:"unseen_events,omitzero"`
 }
 
 // Previewed is one subject of a preview.

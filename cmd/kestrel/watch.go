@@ -30,16 +30,16 @@ type watchName struct {
 
 // watchFlags are the parts of a definition that can change.
 type watchFlags struct {
-	Contract    *config.Address `placeholder:"ADDRESS" help:"The contract that emits the events."`
-	Event       []string        `sep:"none" placeholder:"DECLARATION" help:"An event as Solidity declares it, such as 'Placed(uint256 indexed id, address trader)'. Give one for each event that opens, changes or ends a subject."`
-	Subject     []string        `placeholder:"NAME" help:"The parameters that name the subject in every event, with commas between them."`
-	FromBlock   *uint64         `placeholder:"NUMBER" help:"The first block whose logs are read, such as that of the contract's deployment."`
-	Resolver    *config.Address `placeholder:"ADDRESS" help:"The view that says which order a subject is owed."`
-	ResolverGas *uint64         `placeholder:"1000000" help:"The gas that it may use for one subject."`
-	MaxRuns     *uint64         `placeholder:"50000" help:"The most runs that may be open and unmined in each shard."`
-	Round       *time.Duration  `placeholder:"5m" help:"The time in which every subject is resolved again, whatever the logs show."`
-	Yes         bool            `xor:"asking" help:"Save it after the preview, without asking."`
-	DryRun      bool            `xor:"asking" help:"Only show the preview."`
+	Contract    *config.Address  `placeholder:"ADDRESS" help:"The contract that emits the events."`
+	Event       []string         `sep:"none" placeholder:"DECLARATION" help:"An event as Solidity declares it, such as 'Placed(uint256 indexed id, address trader)'. Give one for each event that opens, changes or ends a subject."`
+	Subject     []string         `placeholder:"NAME" help:"The parameters that name the subject in every event, with commas between them."`
+	FromBlock   *uint64          `placeholder:"NUMBER" help:"The first block whose logs are read, such as that of the contract's deployment."`
+	Resolver    *config.Address  `placeholder:"ADDRESS" help:"The view that says which order a subject is owed."`
+	ResolverGas *uint64          `placeholder:"1000000" help:"The gas that it may use for one subject."`
+	MaxRuns     *uint64          `placeholder:"50000" help:"The most runs that may be open and unmined in each shard."`
+	Round       *config.Duration `placeholder:"5m" help:"The time in which every subject is resolved again, whatever the logs show."`
+	Yes         bool             `xor:"asking" help:"Save it after the preview, without asking."`
+	DryRun      bool             `xor:"asking" help:"Only show the preview."`
 }
 
 // Validate is called by kong. The API would take a zero for the default.
@@ -47,7 +47,7 @@ func (f *watchFlags) Validate() error {
 	switch {
 	case f.ResolverGas != nil && *f.ResolverGas == 0, f.MaxRuns != nil && *f.MaxRuns == 0:
 		return errors.New("--resolver-gas and --max-runs must be above 0")
-	case f.Round != nil && *f.Round < time.Second:
+	case f.Round != nil && f.Round.Value < time.Second:
 		return errors.New("--round must be at least 1s")
 	}
 	return nil
@@ -59,7 +59,7 @@ func (f *watchFlags) over(d client.WatchDefinition) client.WatchDefinition {
 	d.Resolver = common.Address(*cmp.Or(f.Resolver, (*config.Address)(&d.Resolver)))
 	d.FromBlock, d.ResolverGas, d.MaxRuns = *cmp.Or(f.FromBlock, &d.FromBlock), *cmp.Or(f.ResolverGas, &d.ResolverGas), *cmp.Or(f.MaxRuns, &d.MaxRuns)
 	if f.Round != nil {
-		d.RoundMS = uint64(f.Round.Milliseconds())
+		d.RoundMS = uint64(f.Round.Value.Milliseconds())
 	}
 	if f.Event != nil {
 		d.Events = f.Event

@@ -111,24 +111,24 @@ func (l *chainLink) serve(ctx context.Context, ask *watch.Ask) (result watch.Res
 }
 
 // preview reads what a definition would make of real subjects. It refuses one whose contract or resolver has no code.
-func (e *executor) preview(ctx context.Context, w *order.Watch, known []order.Subject, most int) (order.BlockRef, []wire.Answer, error) {
+func (e *executor) preview(ctx context.Context, w *order.Watch, known []order.Subject, most int) (watch.Sample, error) {
 	link := e.chains[w.ChainID]
 	if link == nil {
-		return order.BlockRef{}, nil, fmt.Errorf("chain %d is not configured", w.ChainID)
+		return watch.Sample{}, fmt.Errorf("chain %d is not configured", w.ChainID)
 	}
 	if head, current := link.Current(); current {
 		queries := []chain.Query{{Kind: chain.Codeless, Call: order.Call{To: w.Contract}}, {Kind: chain.Codeless, Call: order.Call{To: w.Resolver}}}
 		for i, answer := range link.Read(ctx, head.BlockRef, queries) {
 			if answer.Status == chain.Answered && !answer.Number.IsZero() {
-				return order.BlockRef{}, nil, fmt.Errorf("%w: the %s %s has no code on chain %d", api.ErrUnfitWatch, [...]string{"contract", "resolver"}[i], queries[i].Call.To, w.ChainID)
+				return watch.Sample{}, fmt.Errorf("%w: the %s %s has no code on chain %d", api.ErrUnfitWatch, [...]string{"contract", "resolver"}[i], queries[i].Call.To, w.ChainID)
 			}
 		}
 	}
-	at, answers, err := watch.Preview(previewSource{ctx, e, link}, w, known, most)
-	if errors.Is(err, watch.ErrNoSubject) {
+	sample, err := watch.Preview(previewSource{ctx, e, link}, w, known, most)
+	if errors.Is(err, watch.ErrMisdeclared) {
 		err = fmt.Errorf("%w: %w", api.ErrUnfitWatch, err)
 	}
-	return at, answers, err
+	return sample, err
 }
 
 type previewSource struct {

@@ -266,8 +266,8 @@ func (z *Watch) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WatchedEvent) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Signature)
 	o, err = (*packedHash)(&z.Topic).MarshalMsg(o)
 	if err != nil {
@@ -281,6 +281,7 @@ func (z *WatchedEvent) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint8(o, z.Subject[za0001].Topic)
 		o = msgp.AppendUint16(o, z.Subject[za0001].Word)
 	}
+	o = msgp.AppendUint8(o, z.Topics)
 	return
 }
 
@@ -356,6 +357,14 @@ func (z *WatchedEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Topics, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Topics")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -370,6 +379,6 @@ func (z *WatchedEvent) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WatchedEvent) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Signature) + (*packedHash)(&z.Topic).Msgsize() + msgp.ArrayHeaderSize + (len(z.Subject) * (12 + msgp.Uint8Size + msgp.Uint16Size))
+	s = 1 + msgp.StringPrefixSize + len(z.Signature) + (*packedHash)(&z.Topic).Msgsize() + msgp.ArrayHeaderSize + (len(z.Subject) * (12 + msgp.Uint8Size + msgp.Uint16Size)) + msgp.Uint8Size
 	return
 }

@@ -63,6 +63,8 @@ type WatchedEvent struct {
 	Signature string
 	Topic     common.Hash
 	Subject   []LogWord
+	// Topics, unless zero, is how many each of its logs has. With another number, the subject may stand elsewhere.
+	Topics uint8
 }
 
 // LogWord names 32 bytes of a log: a topic from 1 to 3 or, if Topic is zero, a word of its data, from 0.
@@ -113,7 +115,9 @@ func (w *Watch) SubjectWords() int { return len(w.Events[0].Subject) }
 // ReadsAs reports whether two definitions find their subjects in the same logs.
 func (w *Watch) ReadsAs(other *Watch) bool {
 	return w.ChainID == other.ChainID && w.Contract == other.Contract && w.FromBlock == other.FromBlock &&
-		slices.EqualFunc(w.Events, other.Events, func(a, b WatchedEvent) bool { return a.Topic == b.Topic && slices.Equal(a.Subject, b.Subject) })
+		slices.EqualFunc(w.Events, other.Events, func(a, b WatchedEvent) bool {
+			return a.Topic == b.Topic && a.Topics == b.Topics && slices.Equal(a.Subject, b.Subject)
+		})
 }
 
 // Equal reports whether two definitions say the same.

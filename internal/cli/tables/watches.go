@@ -113,6 +113,10 @@ func Preview(w io.Writer, p *client.Preview) error {
 			}
 			t.row(s.Subject.Subject, state, s.Subject.Version, owed)
 		}
+		for _, event := range p.UnseenEvents {
+			t.row()
+			t.row("No recent log is of this event. Unless it is rare, check its name and types: " + strings.Join(strings.Fields(event), " "))
+		}
 		if again+p.Unexamined > 0 {
 			t.row()
 			t.row(fmt.Sprintf("%d subjects that have traded would trade again, and %d that are traded or closed have not been examined.", again, p.Unexamined))

@@ -24,6 +24,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
+	"github.com/kestrel-perps/kestrel/internal/executor/watch"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/ops"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
@@ -46,7 +47,7 @@ type Deps struct {
 	// Logs asks a chain for the logs of a mined transaction.
 	Logs func(ctx context.Context, chainID uint64, mined *order.Inclusion) ([]chain.Log, error)
 	// Preview resolves the known subjects of a definition, and up to so many more that its newest logs name. See ErrUnfitWatch.
-	Preview func(ctx context.Context, watch *order.Watch, known []order.Subject, most int) (order.BlockRef, []wire.Answer, error)
+	Preview func(ctx context.Context, w *order.Watch, known []order.Subject, most int) (watch.Sample, error)
 }
 
 type server struct {

@@ -13,6 +13,7 @@ import (
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/executor/watch"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -145,13 +146,13 @@ func (s *server) appendSubjects(subjects []order.Subject, x *exchange, shard *st
 }
 
 // resolveSome is Deps.Preview, but also finds a first block unfit that is far off. Such a watch would read nothing, and show no lag.
-func (s *server) resolveSome(ctx context.Context, w *order.Watch, known []order.Subject, most int) (order.BlockRef, []wire.Answer, error) {
+func (s *server) resolveSome(ctx context.Context, w *order.Watch, known []order.Subject, most int) (watch.Sample, error) {
 	const slack = 100
-	at, answers, err := s.Preview(ctx, w, known, most)
-	if err == nil && w.FromBlock > at.Number+slack {
-		err = fmt.Errorf("%w: from_block is %d, and the chain has reached only block %d", ErrUnfitWatch, w.FromBlock, at.Number)
+	sample, err := s.Preview(ctx, w, known, most)
+	if err == nil && w.FromBlock > sample.At.Number+slack {
+		err = fmt.Errorf("%w: from_block is %d, and the chain has reached only block %d", ErrUnfitWatch, w.FromBlock, sample.At.Number)
 	}
-	return at, answers, err
+	return sample, err
 }
 
 // preview resolves real subjects under a definition, and has their shards say what they would make of the answers.
@@ -178,7 +179,8 @@ func (s *server) preview(x *exchange) *client.Problem {
 	}
 	ctx, cancel := context.WithTimeout(x.request.Context(), previewTimeout)
 	defer cancel()
-	at, answers, err := s.resolveSome(ctx, w, done, previewNewest)
+	sample, err := s.resolveSome(ctx, w, done, previewNewest)
+	answers := sample.Answers
 	if errors.Is(err, ErrUnfitWatch) {
 		return problem(client.CodeInvalidField, "%v", err)
 	} else if err != nil {
@@ -199,15 +201,18 @@ func (s *server) preview(x *exchange) *client.Problem {
 	}
 	known := answers[:min(len(done), max(len(answers)-previewNewest, 0))] // The known subjects come first.
 	answers = slices.Concat(slices.DeleteFunc(slices.Clone(known), func(a wire.Answer) bool { return !views[a.Subject].TradesAgain }), answers[len(known):])
-	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendPreview(b, w.Name, at.Number, unexamined, answers, views) })
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendPreview(b, w.Name, &sample, unexamined, answers, views) })
 	return nil
 }
 
 // appendPreview writes a client.Preview.
-func appendPreview(b []byte, watch string, block uint64, unexamined int, answers []wire.Answer, views map[order.Subject]wire.SubjectView) []byte {
+func appendPreview(b []byte, name string, sample *watch.Sample, unexamined int, answers []wire.Answer, views map[order.Subject]wire.SubjectView) []byte {
 	o := object(b)
 	o.open()
-	o.number("block", block)
+	o.number("block", sample.At.Number)
+	if len(sample.Unseen) > 0 {
+		o.raw("unseen_events", string(appendValue(nil, convertEach(sample.Unseen, func(e *order.WatchedEvent) string { return e.Signature }))))
+	}
 	o.number("unexamined", uint64(unexamined))
 	o.raw("subjects", "[")
 	for i, a := range answers {
@@ -220,7 +225,7 @@ func appendPreview(b []byte, watch string, block uint64, unexamined int, answers
 		}
 		if a.Kind == wire.OwesOrder {
 			o.raw("order", "{")
-			o.text("key", order.RunKey(watch, a.Subject, view.Runs+1))
+			o.text("key", order.RunKey(name, a.Subject, view.Runs+1))
 			o.spec(a.Spec)
 			o.close()
 		}

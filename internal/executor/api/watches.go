@@ -159,7 +159,7 @@ func (s *server) saveWatch(replaces bool) func(*exchange) *client.Problem {
 		// An operator can change a watch while the endpoints are down.
 		ctx, cancel := context.WithTimeout(x.request.Context(), storeTimeout)
 		defer cancel()
-		if _, _, err := s.resolveSome(ctx, w, nil, 0); errors.Is(err, ErrUnfitWatch) {
+		if _, err := s.resolveSome(ctx, w, nil, 0); errors.Is(err, ErrUnfitWatch) {
 			return problem(client.CodeInvalidField, "%v", err)
 		}
 		overviews, refusal := s.changeEverywhere(x, &wire.WatchChange{Name: w.Name, To: w, Replaces: replaces})

@@ -12,9 +12,11 @@ import (
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/go-json-experiment/json"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/executor/watch"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -41,10 +43,27 @@ func TestADeclarationGivesItsTopicAndItsSubjectsPlaces(t *testing.T) {
 	if event := must.Get(watchedEvent("E(string note, (address, uint8)[] legs, (uint8,bool) indexed, uint256 id)", []string{"id"})); event.Subject[0].Word != 2 {
 		t.Errorf("got %+v", event)
 	}
+	for declaration, want := range map[string]struct {
+		signature string
+		at        order.LogWord
+		topics    uint8
+	}{
+		"\ufeffevent\u00a0E(address payable indexed t, uint indexed id); // Its (last) one":           {"E(address,uint256)", order.LogWord{Topic: 2}, 3},
+		"E(\n(uint a, /* b, */ int8[3] b)[2] legs, // these\n uint [2][] c, (bytes, bool) d, int id)": {"E((uint256,int8[3])[2],uint256[2][],(bytes,bool),int256)", order.LogWord{Word: 10}, 1},
+		"E(address payableTo, uint8 indexedAt, string indexed id)":                                    {"E(address,uint8,string)", order.LogWord{Topic: 1}, 2},
+	} {
+		event, err := watchedEvent(declaration, []string{" id"})
+		if err != nil || event.Topic != crypto.Keccak256Hash([]byte(want.signature)) || event.Subject[0] != want.at || event.Topics != want.topics {
+			t.Errorf("%q: got %+v, %v", declaration, event, err)
+		}
+	}
+	if _, err := watchedEvent("E(uint256 id)", []string{"id", "id"}); err == nil {
+		t.Error("a subject may name one parameter twice")
+	}
 	for declaration, cause := range map[string]string{
-		"E(uint id)": "full types", "E(Side side, uint256 id)": "enum", "E": "as in Solidity", "E(uint256 id) anonymous": "as in Solidity",
-		"E(uint256 other)": "no parameter named", "E(bytes id)": "not one word", "E((uint8,bool) pair, uint256 id)": "follows a struct",
-		"E(bool indexed, bool indexed, bool indexed, uint256 indexed id)": "as in Solidity",
+		"E(Side side, uint256 id)": "enum", "E": "as in Solidity", "E(uint256 id) anonymous": "is anonymous", "E(uint256 id indexed)": "is not a type",
+		"E(uint256 other)": "no parameter named", "E(bytes id)": "not one word", "E(bool id, uint256 id)": "two parameters named",
+		"E(bool indexed, bool indexed, bool indexed, uint256 indexed id)": "more than 3 indexed", "E(bool[99999999999][9], uint256 id)": "words of data",
 	} {
 		if _, err := watchedEvent(declaration, []string{"id"}); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("%s: got %v, want %q", declaration, err, cause)
@@ -53,7 +72,7 @@ func TestADeclarationGivesItsTopicAndItsSubjectsPlaces(t *testing.T) {
 }
 
 func TestAnAnswerMeetsTheRulesOfAClientsOrder(t *testing.T) {
-	cluster, watch := newRig(t, 1).deps.Node.Current(), &order.Watch{Name: "loans", ChainID: 9001}
+	cluster, defined := newRig(t, 1).deps.Node.Current(), &order.Watch{Name: "loans", ChainID: 9001}
 	venue := order.Call{To: common.HexToAddress(contract)}
 	for cause, spec := range map[string]order.Spec{
 		"":                {Call: venue, Trigger: &order.Condition{Probe: order.Probe{To: venue.To}, Op: order.Lte}, Signer: &common.Address{9}},
@@ -64,10 +83,10 @@ func TestAnAnswerMeetsTheRulesOfAClientsOrder(t *testing.T) {
 		"no source is na": {Call: order.Call{To: venue.To, Data: []byte("fill")}, Append: &order.Feed{Source: "prices", ID: "ETH"}},
 	} {
 		answers := []wire.Answer{{Subject: loan(1), Kind: wire.OwesOrder, Version: common.Hash{31: 5}, Spec: &spec}}
-		VetAnswers(cluster, watch, answers)
+		VetAnswers(cluster, defined, answers)
 		a := answers[0]
 		if valid := cause == ""; valid != (a.Kind == wire.OwesOrder) || !strings.Contains(a.Detail, cause) ||
-			valid && (!watch.IsRunSpec(a.Subject, a.Version, a.Spec) || a.Spec.OCO != "9001:0x5" || a.Spec.Retries() != 0) {
+			valid && (!defined.IsRunSpec(a.Subject, a.Version, a.Spec) || a.Spec.OCO != "9001:0x5" || a.Spec.Retries() != 0) {
 			t.Errorf("%q: got %+v", cause, a)
 		}
 	}
@@ -76,11 +95,11 @@ func TestAnAnswerMeetsTheRulesOfAClientsOrder(t *testing.T) {
 // watchRig has two shards at a version, which answer what concerns watches by a script.
 func watchRig(t *testing.T, version uint8, answer script, preview ...wire.Answer) *rig {
 	r := newRig(t, 2, func(r *rig) {
-		r.deps.Preview = func(_ context.Context, w *order.Watch, _ []order.Subject, _ int) (order.BlockRef, []wire.Answer, error) {
+		r.deps.Preview = func(_ context.Context, w *order.Watch, _ []order.Subject, _ int) (watch.Sample, error) {
 			if w.Resolver == (common.Address{0xba, 0xd}) {
-				return order.BlockRef{}, nil, fmt.Errorf("%w: the resolver has no code", ErrUnfitWatch)
+				return watch.Sample{}, fmt.Errorf("%w: the resolver has no code", ErrUnfitWatch)
 			}
-			return order.BlockRef{Number: 7}, slices.Clone(preview), nil
+			return watch.Sample{At: order.BlockRef{Number: 7}, Answers: slices.Clone(preview), Unseen: w.Events[:1]}, nil
 		}
 	})
 	r.play(func(shard int, request *wire.Request) *wire.Reply {
@@ -194,6 +213,9 @@ func TestAPreviewShowsWhatWouldTradeAgain(t *testing.T) {
 		return reply
 	}, owes(1, common.HexToAddress(contract)), owes(2, common.Address{9}))
 	got := as[client.Preview](t, r.expect("POST /v1/watches/preview", bodyOf(client.PreviewInput{Definition: loans(), Change: true}), http.StatusOK, ""))
+	if !slices.Equal(got.UnseenEvents, loans().Events[:1]) {
+		t.Errorf("it shows %q as unseen", got.UnseenEvents)
+	}
 	if again, bad := got.Subjects[0], got.Subjects[1]; !again.TradesAgain || again.Order.To != common.HexToAddress(contract) || bad.TradesAgain || bad.Subject.State != "invalid" {
 		t.Errorf("got %+v", got)
 	}

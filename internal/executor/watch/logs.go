@@ -25,12 +25,12 @@ const (
 	maxWaiting = 5000
 	// maxRemembered bounds each table that only saves questions.
 	maxRemembered = 200_000
-	// misfitShown is for how long a log that lacks its subject is shown.
+	// misfitShown is for how long a log that is not as declared is shown.
 	misfitShown = time.Minute
 )
 
-// ErrNoSubject means that a definition does not fit its contract's logs.
-var ErrNoSubject = errors.New("a log lacks its subject")
+// ErrMisdeclared means that a definition does not fit its contract's logs.
+var ErrMisdeclared = errors.New("a log is not as declared")
 
 // logs is how far a watch's logs have been read.
 type logs struct {
@@ -44,7 +44,7 @@ type logs struct {
 	misfit  misfit
 }
 
-// misfit is the last log that was too short for its subject.
+// misfit is the last log that was not as declared.
 type misfit struct {
 	err error
 	at  time.Duration
@@ -237,7 +237,7 @@ func filterOf(w *order.Watch, from, to uint64) *chain.LogFilter {
 	return filter
 }
 
-// subjectsOf returns what a log names, if it was asked for. The error is for one that lacks a word of its subject.
+// subjectsOf returns what a log names, if it was asked for. The error is for one whose shape is not its declaration's.
 func subjectsOf(w *order.Watch, filter *chain.LogFilter, log *chain.BlockLog) (subjects []order.Subject, err error) {
 	if log.Address != w.Contract || len(log.Topics) == 0 || log.Block < filter.From || log.Block > filter.To {
 		return nil, nil
@@ -254,10 +254,10 @@ func subjectsOf(w *order.Watch, filter *chain.LogFilter, log *chain.BlockLog) (s
 				subject = append(subject, log.Topics[at.Topic][:]...)
 			}
 		}
-		if len(subject) == len(event.Subject)*common.HashLength {
+		if len(subject) == len(event.Subject)*common.HashLength && (event.Topics == 0 || int(event.Topics) == len(log.Topics)) {
 			subjects = append(subjects, order.Subject(subject))
 		} else {
-			err = fmt.Errorf("%w: one of %s has %d indexed arguments and %d words of data", ErrNoSubject, event.Signature, len(log.Topics)-1, len(log.Data)/common.HashLength)
+			err = fmt.Errorf("%w: one of %s has %d indexed arguments and %d words of data", ErrMisdeclared, event.Signature, len(log.Topics)-1, len(log.Data)/common.HashLength)
 		}
 	}
 	return subjects, err

@@ -14,7 +14,7 @@ import (
 // A preview looks back from the head in ranges that grow from firstSpan, for at most previewCalls calls or previewSearch.
 const (
 	firstSpan, previewCalls = 256, 48
-	previewSearch           = 5 * time.Second
+	previewSearch           = 4 * time.Second
 )
 
 // Source is a chain, as a preview reads it.
@@ -25,27 +25,40 @@ type Source interface {
 	Serve(asks []*Ask) ([]Result, error)
 }
 
-// Preview resolves some known subjects, and up to so many more that the newest logs name, of any shard. It returns the newest block that it used.
-func Preview(source Source, definition *order.Watch, known []order.Subject, most int) (at order.BlockRef, answers []wire.Answer, err error) {
-	subjects, err := newestSubjects(source, definition, slices.Clone(known), len(known)+most)
-	if err != nil {
-		return at, nil, err
+// Sample is what a preview finds. At is the newest block that it used.
+type Sample struct {
+	At      order.BlockRef
+	Answers []wire.Answer
+	// Unseen are the events of which it looked for a log and found none, as when one is misspelt.
+	Unseen []order.WatchedEvent
+}
+
+// Preview resolves some known subjects, and up to so many more that the newest logs name, of any shard.
+func Preview(source Source, definition *order.Watch, known []order.Subject, most int) (sample Sample, err error) {
+	found := search{definition: definition, subjects: slices.Clone(known), most: len(known) + most}
+	if most > 0 {
+		found.unseen = slices.Clone(definition.Events)
 	}
+	if err := found.run(source); err != nil {
+		return sample, err
+	}
+	subjects := found.subjects
+	sample.Unseen = found.unseen
 	w, told, heard := New(0, 1), wire.Watched{Watch: definition}, map[order.Subject]wire.Answer{}
 	for _, subject := range subjects {
 		told.Due = append(told.Due, wire.Due{Subject: subject, MinBlock: source.View().Head.Number, Urgent: true})
 	}
 	w.Tell(&wire.Watching{Watches: []wire.Watched{told}})
-	for at = source.View().Head.BlockRef; ; {
+	for sample.At = source.View().Head.BlockRef; ; {
 		view := source.View()
 		view.Followed = false // So it reads no logs.
 		asks, reports := w.Step(view, source.Now())
 		for _, report := range reports {
 			if w.taken = report.Number; report.Trouble != "" {
-				return at, nil, errors.New(report.Trouble)
+				return sample, errors.New(report.Trouble)
 			}
 			for _, answer := range report.Answers {
-				heard[answer.Subject], at = answer, report.At
+				heard[answer.Subject], sample.At = answer, report.At
 			}
 		}
 		if !slices.ContainsFunc(subjects, func(s order.Subject) bool { return heard[s].Kind == 0 }) {
@@ -53,35 +66,45 @@ func Preview(source Source, definition *order.Watch, known []order.Subject, most
 		}
 		results, err := source.Serve(asks)
 		if err != nil {
-			return at, nil, err
+			return sample, err
 		}
 		for i, result := range results {
 			w.Take(asks[i], result, source.Now())
 		}
 	}
 	for _, subject := range subjects {
-		answers = append(answers, heard[subject])
+		sample.Answers = append(sample.Answers, heard[subject])
 	}
-	return at, answers, nil
+	return sample, nil
 }
 
-// newestSubjects adds to some subjects until there are so many. It takes one endpoint's word, and the next one's after a failure.
-func newestSubjects(source Source, definition *order.Watch, subjects []order.Subject, most int) ([]order.Subject, error) {
-	view, began := source.View(), source.Now()
+// search looks back through the logs until it has so many subjects, and has seen each event.
+type search struct {
+	definition *order.Watch
+	subjects   []order.Subject
+	most       int
+	unseen     []order.WatchedEvent
+}
+
+// run takes one endpoint's word, and the next one's after a failure.
+func (s *search) run(source Source) (failure error) {
+	view, began, first := source.View(), source.Now(), s.definition.FromBlock
 	if view.Head.BlockRef == (order.BlockRef{}) || len(view.Informants) == 0 {
-		return nil, errors.New("no RPC endpoint has a recent block")
+		return errors.New("no RPC endpoint has a recent block")
 	}
-	var failure error
 	end, span, ceiling, turn, read := view.Head.Number+1, uint64(firstSpan), uint64(1<<32), 0, false
-	for calls := 0; calls < previewCalls && source.Now() < began+previewSearch && len(subjects) < most && end > definition.FromBlock; calls++ {
-		e := view.Informants[turn%len(view.Informants)]
-		if end = min(end, e.Highest.Number+1); end <= definition.FromBlock {
+	for calls := 0; calls < previewCalls && source.Now() < began+previewSearch && (len(s.subjects) < s.most || len(s.unseen) > 0); calls++ {
+		e, sought := view.Informants[turn%len(view.Informants)], *s.definition
+		if end = min(end, e.Highest.Number+1); end <= first {
 			break
 		}
-		filter := filterOf(definition, end-min(span, end-definition.FromBlock), end-1)
-		results, err := source.Serve([]*Ask{{Of: e.Endpoint, Timeout: previewSearch, Filter: filter}})
+		if len(s.subjects) == s.most {
+			sought.Events = s.unseen
+		}
+		filter := filterOf(&sought, end-min(span, end-first), end-1)
+		results, err := source.Serve([]*Ask{{Of: e.Endpoint, Timeout: began + previewSearch + time.Second - source.Now(), Filter: filter}})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if err := results[0].Err; err != nil {
 			if failure, turn = fmt.Errorf("the logs are unread: RPC endpoint %d: %w", e.Place, err), turn+1; errors.Is(err, chain.ErrRefused) {
@@ -90,21 +113,29 @@ func newestSubjects(source Source, definition *order.Watch, subjects []order.Sub
 			}
 			continue
 		}
-		for _, log := range slices.Backward(results[0].Logs) {
-			named, err := subjectsOf(definition, filter, &log)
-			if err != nil {
-				return nil, err
-			}
-			for _, subject := range named {
-				if len(subjects) < most && !slices.Contains(subjects, subject) {
-					subjects = append(subjects, subject)
-				}
-			}
+		if err := s.take(filter, results[0].Logs); err != nil {
+			return err
 		}
 		end, span, read = filter.From, min(4*span, ceiling), true
 	}
-	if !read {
-		return subjects, failure
+	if read {
+		return nil
 	}
-	return subjects, nil
+	return failure
+}
+
+func (s *search) take(filter *chain.LogFilter, logs []chain.BlockLog) error {
+	for _, log := range slices.Backward(logs) {
+		named, err := subjectsOf(s.definition, filter, &log)
+		if err != nil {
+			return err
+		}
+		for _, subject := range named {
+			s.unseen = slices.DeleteFunc(s.unseen, func(event order.WatchedEvent) bool { return event.Topic == log.Topics[0] })
+			if len(s.subjects) < s.most && !slices.Contains(s.subjects, subject) {
+				s.subjects = append(s.subjects, subject)
+			}
+		}
+	}
+	return nil
 }

@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -200,23 +201,30 @@ func TestAPreviewShowsTheNewestSubjects(t *testing.T) {
 	}
 	r.mine(4, 3)
 	r.nodes[0].down, r.nodes[1].span = true, 200
-	at, answers, err := watch.Preview(r, definition, []order.Subject{subject(9)}, 3)
+	sample, err := watch.Preview(r, definition, []order.Subject{subject(9)}, 3)
+	at := sample.At
 	var got []uint64
-	for _, a := range answers {
+	for _, a := range sample.Answers {
 		if got = append(got, idOf(a.Subject)); a.Detail != revertedWith+r.terms(idOf(a.Subject), at.Number) {
 			t.Errorf("subject %s has %+v", a.Subject, a)
 		}
 	}
-	if err != nil || at != r.head().BlockRef || fmt.Sprint(got) != "[9 3 4 2]" {
+	if err != nil || at != r.head().BlockRef || fmt.Sprint(got) != "[9 3 4 2]" || len(sample.Unseen) > 0 {
 		t.Errorf("got subjects %v at %v: %v", got, at, err)
 	}
-	misplaced := *definition
-	misplaced.Events = []order.WatchedEvent{{Signature: "Changed(uint256)", Topic: changed, Subject: []order.LogWord{{Topic: 2}}}}
-	if _, _, err := watch.Preview(r, &misplaced, nil, 3); err == nil || !strings.Contains(err.Error(), "lacks its subject") {
-		t.Errorf("a subject in a topic that the log lacks gave %v", err)
+	wrong, first := *definition, []order.LogWord{{Topic: 1}}
+	for _, event := range []order.WatchedEvent{{Topic: changed, Subject: []order.LogWord{{Topic: 2}}}, {Topic: changed, Subject: first, Topics: 3}} {
+		wrong.Events = []order.WatchedEvent{event}
+		if _, err := watch.Preview(r, &wrong, nil, 3); !errors.Is(err, watch.ErrMisdeclared) {
+			t.Errorf("%+v, which its logs do not fit, gave %v", event, err)
+		}
+	}
+	wrong.Events = []order.WatchedEvent{definition.Events[0], {Signature: "Misspelt", Subject: first}}
+	if sample, err := watch.Preview(r, &wrong, nil, 1); err != nil || len(sample.Answers) != 1 || len(sample.Unseen) != 1 || sample.Unseen[0].Signature != "Misspelt" {
+		t.Errorf("a misspelt event gave %+v, %v", sample, err)
 	}
 	r.nodes[1].down = true
-	if _, _, err := watch.Preview(r, definition, nil, 1); err == nil || !strings.Contains(err.Error(), "answers are unread") {
+	if _, err := watch.Preview(r, definition, nil, 1); err == nil || !strings.Contains(err.Error(), "answers are unread") {
 		t.Errorf("one endpoint alone gave %v", err)
 	}
 }
