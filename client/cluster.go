@@ -165,8 +165,9 @@ type Status struct {
 	// History covers the last minutes of the leaders' terms, oldest first.
 	History []Second `json:"history"`
 	// Funds has each key's balance on each chain, by key.
-	Funds   []Funds `json:"funds,omitzero"`
-	Watches []Watch `json:"watches,omitzero"`
+	Funds       []Funds      `json:"funds,omitzero"`
+	Watches     []Watch      `json:"watches,omitzero"`
+	Suspensions []Suspension `json:"suspensions,omitzero"`
 }
 
 // Shard is one Raft group.

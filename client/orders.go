@@ -212,6 +212,8 @@ type Order struct {
 	SkipReason string `json:"skip_reason,omitzero"`
 	// Failure has a Failed order's `reason` and `detail`, and any `revert_data` of up to 2,048 bytes.
 	Failure *Failure `json:"failure,omitzero"`
+	// WouldHaveGone is set if a check of it has passed while it was suspended.
+	WouldHaveGone *Rehearsal `json:"would_have_gone,omitzero"`
 	// UnknownKey means that the key was cancelled while it named no order. If it was mistyped, the order that was meant is still live.
 	UnknownKey bool `json:"unknown_key,omitzero"`
 	// Stopping is why an open order's call is being replaced by a no-op. The call may still win.
@@ -367,7 +369,7 @@ type Place struct {
 	Ahead uint64 `json:"ahead"`
 	// ETA is when it should be signed. It is left out while that is not known, as in a backlog's first seconds.
 	ETA time.Time `json:"eta,omitzero"`
-	// WaitingFor is "room", "lane", "check", "fees", "policy", "sibling", "source", "block" or "answer". Expect others.
+	// WaitingFor is "room", "lane", "check", "fees", "policy", "sibling", "source", "block", "answer" or "suspension". Expect others.
 	WaitingFor string `json:"waiting_for"`
 }
 

@@ -34,7 +34,7 @@ The leader asks the same pure function whether an answer would change anything, 
 | Do runs retry reverts? | No. Each revert ends the run, and the subject counts it. | Two counters would multiply. |
 | Runs that fail unsigned | Pauses of their own, from 1 s to 5 minutes | Without them, an order with no trigger whose call reverts makes a key at each round trip. |
 | A new version at `max_runs` | It takes the place of the subject's old run, which is cancelled early. So does a thirteenth open run. | Dust would otherwise take the place of any loan that moves. After a reorg the old version just gets another run. |
-| Removing a watch | No run gets a new try from that entry on, and all are cancelled, 2,048 subjects to an entry | Suspending them needs suspensions, which do not exist. Nothing is lost: adding the watch again arms each version that has not traded. |
+| Removing a watch | No run gets a new try from that entry on, and all are cancelled, 2,048 subjects to an entry | [Suspended](suspensions.md), they would never be resolved again. Nothing is lost: adding the watch again arms each version that has not traded. |
 | A command that is delayed, as by a paused executor | It carries the position that each shard had, and changes nothing at another | Without that, a late copy of `add` would bring back a watch that has been removed, and trade. |
 | A second watch on the same contract and resolver | Refused | Its sets have another tag, so each version would trade twice. |
 
@@ -72,7 +72,6 @@ The first build also resolved each subject when its trade was mined, when that w
 
 ## Not built
 
-- **Suspensions.** Removal cancels.
 - **A change of every shard at once.** Each has its own copy. A change that reached only some is answered as unknown, and the watch shows which shard differs.
 - **A run that traded only in a lost history** has no order until someone reads its key, and no event before then. Its version is shown as traded.
 - **A restore brings back the backup's definitions,** also of a watch that was removed since. The recovery leaves the chain paused, and an operator must look.

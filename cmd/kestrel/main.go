@@ -30,6 +30,7 @@ func main() {
 		{Name: "set", Group: cli.GroupOrders, Help: "Set a lane's or a chain's mode and fee ceilings.", Flags: &setCommand{}},
 		{Name: "status", Group: cli.GroupOrders, Help: "Show shards, nodes, chains and order counts.", Flags: &statusCommand{}},
 		{Name: "submit", Group: cli.GroupOrders, Help: "Submit orders from a JSON file, or one from flags.", Flags: &submitCommand{}},
+		{Name: "suspend", Group: cli.GroupOrders, Help: "Keep some orders from being signed, as for a rehearsal: add, list or lift a suspension.", Flags: &suspendCommand{}},
 		{Name: "token", Group: cli.GroupSetup, Help: "Add, remove or list API tokens. Executors follow the file without a restart.", Flags: &tokenCmd{}},
 		{Name: "upgrade", Group: cli.GroupSetup, Help: "Raise the cluster to this build's version, once every node runs it. Older builds can then never run again.", Flags: &upgradeCmd{}},
 		{Name: "watch", Group: cli.GroupOrders, Help: "Turn a contract's events into orders: add, list, show, change or remove a watch.", Flags: &watchCommand{}},

@@ -3806,8 +3806,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 38
-	o = append(o, 0xdc, 0x0, 0x26)
+	// array header, size 39
+	o = append(o, 0xdc, 0x0, 0x27)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -3960,6 +3960,15 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x92)
 	o = msgp.AppendUint16(o, z.Told.Confirmed)
 	o = msgp.AppendUint16(o, z.Told.Failed)
+	if z.Rehearsal == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Rehearsal.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rehearsal")
+			return
+		}
+	}
 	return
 }
 
@@ -4562,6 +4571,25 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Rehearsal = nil
+		} else {
+			if z.Rehearsal == nil {
+				z.Rehearsal = new(Rehearsal)
+			}
+			bts, err = z.Rehearsal.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rehearsal")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4647,6 +4675,11 @@ func (z *Order) Msgsize() (s int) {
 		s += 1 + msgp.Uint64Size + msgp.Int64Size
 	}
 	s += msgp.BoolSize + 1 + msgp.Uint16Size + msgp.Uint16Size
+	if z.Rehearsal == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Rehearsal.Msgsize()
+	}
 	return
 }
 

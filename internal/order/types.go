@@ -284,6 +284,8 @@ type Order struct {
 	// FeeIncomplete means that a lost history may have paid more for it than it shows. It and Told are set from version 8.
 	FeeIncomplete bool
 	Told          Told
+	// Rehearsal is nil unless it has been checked under a suspension, from version 8.
+	Rehearsal *Rehearsal
 }
 
 // Told counts the events that have shown an order in each of its ends. Only an adoption, or a final block's reorg, makes more than one.

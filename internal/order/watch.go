@@ -79,8 +79,8 @@ type Subject string
 // Fault says why a definition cannot be saved, or returns nil.
 func (w *Watch) Fault() error {
 	switch {
-	case w.Name == "" || len(w.Name) > MaxWatchName || strings.Trim(w.Name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "":
-		return fmt.Errorf("the name must be 1 to %d lower-case letters, digits or hyphens", MaxWatchName)
+	case nameFault(w.Name) != nil:
+		return nameFault(w.Name)
 	case w.ChainID == 0:
 		return errors.New("the chain is missing")
 	case w.Contract == (common.Address{}):

@@ -45,6 +45,10 @@ type Request struct {
 	// Watch and Subjects need version 8.
 	Watch    *WatchChange
 	Subjects *WatchQuery
+	// Suspend and Lift need version 8 too. Stopped is answered with an Overview whose suspensions have their counts.
+	Suspend *order.Suspension
+	Lift    *Lift
+	Stopped bool
 }
 
 // Audience is what a webhook's table says of the keys that it gets.
@@ -263,7 +267,8 @@ type Overview struct {
 	// Watches is sorted by name.
 	Watches []WatchView
 	// WatchesAt changes with each change of a definition.
-	WatchesAt uint64
+	WatchesAt   uint64
+	Suspensions []SuspensionView
 }
 
 // StoreView is one voter.

@@ -5524,6 +5524,68 @@ func (z *Legacy) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Lift) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Name)
+	o = msgp.AppendUint64(o, z.SetIn)
+	o = msgp.AppendBool(o, z.Cancel)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Lift) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Name")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SetIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SetIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cancel, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cancel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Lift) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *List) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
@@ -9172,8 +9234,8 @@ func (z *OutsideTx) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendInt(o, z.Shard)
 	o = msgp.AppendString(o, z.Leader)
 	o = msgp.AppendUint64(o, z.Term)
@@ -9254,6 +9316,14 @@ func (z *Overview) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint64(o, z.WatchesAt)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspensions)))
+	for za0010 := range z.Suspensions {
+		o, err = z.Suspensions[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspensions", za0010)
+			return
+		}
+	}
 	return
 }
 
@@ -9589,6 +9659,31 @@ func (z *Overview) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0012 uint32
+		zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspensions")
+			return
+		}
+		if zb0012 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Suspensions) >= int(zb0012) {
+			z.Suspensions = (z.Suspensions)[:zb0012]
+		} else {
+			z.Suspensions = make([]SuspensionView, zb0012)
+		}
+		for za0010 := range z.Suspensions {
+			bts, err = z.Suspensions[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspensions", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -9635,7 +9730,10 @@ func (z *Overview) Msgsize() (s int) {
 	for za0009 := range z.Watches {
 		s += z.Watches[za0009].Msgsize()
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0010 := range z.Suspensions {
+		s += z.Suspensions[za0010].Msgsize()
+	}
 	return
 }
 
@@ -13961,8 +14059,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -14108,6 +14206,25 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	if z.Suspend == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Suspend.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspend")
+			return
+		}
+	}
+	if z.Lift == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendString(o, z.Lift.Name)
+		o = msgp.AppendUint64(o, z.Lift.SetIn)
+		o = msgp.AppendBool(o, z.Lift.Cancel)
+	}
+	o = msgp.AppendBool(o, z.Stopped)
 	return
 }
 
@@ -14580,6 +14697,86 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Suspend = nil
+		} else {
+			if z.Suspend == nil {
+				z.Suspend = new(order.Suspension)
+			}
+			bts, err = z.Suspend.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspend")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lift = nil
+		} else {
+			if z.Lift == nil {
+				z.Lift = new(Lift)
+			}
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lift")
+				return
+			}
+			for zb0009 > 0 {
+				z.Lift.Name, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lift", "Name")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Lift.SetIn, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lift", "SetIn")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				z.Lift.Cancel, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lift", "Cancel")
+					return
+				}
+				if zb0009--; zb0009 == 0 {
+					break
+				}
+				for ; zb0009 > 0; zb0009-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stopped, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stopped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14674,6 +14871,17 @@ func (z *Request) Msgsize() (s int) {
 	} else {
 		s += z.Subjects.Msgsize()
 	}
+	if z.Suspend == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Suspend.Msgsize()
+	}
+	if z.Lift == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.StringPrefixSize + len(z.Lift.Name) + msgp.Uint64Size + msgp.BoolSize
+	}
+	s += msgp.BoolSize
 	return
 }
 
@@ -17543,6 +17751,102 @@ func (z *Support) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Support) Msgsize() (s int) {
 	s = msgp.Uint8Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *SuspensionView) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	if z.Suspension == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Suspension.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspension")
+			return
+		}
+	}
+	o = msgp.AppendInt(o, z.Stopped)
+	o = msgp.AppendInt(o, z.Passed)
+	o = msgp.AppendInt(o, z.Failing)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *SuspensionView) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Suspension = nil
+		} else {
+			if z.Suspension == nil {
+				z.Suspension = new(order.Suspension)
+			}
+			bts, err = z.Suspension.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspension")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Stopped, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stopped")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Passed, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Failing, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *SuspensionView) Msgsize() (s int) {
+	s = 1
+	if z.Suspension == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Suspension.Msgsize()
+	}
+	s += msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 

@@ -100,7 +100,7 @@ const imports = 'import type { Address, Condition, Hex } from "./types.ts";\n';
 writeFileSync("clients/typescript/src/types.gen.ts", [banner + imports, ...types].join("\n"));
 
 /** The client never sends these, so an order may have methods with their fields' names. */
-const unsent = ["WatchInput", "PreviewInput", "RemoveInput"];
+const unsent = ["WatchInput", "PreviewInput", "RemoveInput", "SuspendInput", "LiftInput"];
 const inputs = Object.entries(described).flatMap(([name, schema]) =>
   name.endsWith("Input") && !unsent.includes(name) ? Object.keys(schema.properties ?? {}).map(camelCase) : [],
 );

@@ -209,6 +209,14 @@ export interface Failure {
 }
 
 /**
+ * When an order's check first passed under its latest suspension.
+ */
+export interface Rehearsal {
+  at: Date;
+  blockNumber: bigint;
+}
+
+/**
  * Where a queued order stands.
  */
 export interface Place {
@@ -221,7 +229,7 @@ export interface Place {
    */
   eta?: Date;
   /**
-   * `waitingFor` is "room", "lane", "check", "fees", "policy", "sibling", "source", "block" or "answer". Expect others.
+   * `waitingFor` is "room", "lane", "check", "fees", "policy", "sibling", "source", "block", "answer" or "suspension". Expect others.
    */
   waitingFor: string;
 }
@@ -464,6 +472,10 @@ export interface Order {
    * `failure` has a `failed` order's `reason` and `detail`, and any `revertData` of up to 2,048 bytes.
    */
   failure?: Failure;
+  /**
+   * `wouldHaveGone` is set if a check of it has passed while it was suspended.
+   */
+  wouldHaveGone?: Rehearsal;
   /**
    * `unknownKey` means that the key was cancelled while it named no order. If it was mistyped, the order that was meant is still live.
    */
@@ -1273,6 +1285,52 @@ export interface Watch {
 }
 
 /**
+ * Counts the open orders that a suspension has kept back, but for watches' runs.
+ */
+export interface Stopped {
+  /**
+   * `wouldHaveGone` are those that a lift can cancel: the `passed` ones, and those that are due and have no verdict.
+   */
+  wouldHaveGone: number;
+  /**
+   * `passed` have passed a check since it was set.
+   */
+  passed: number;
+  /**
+   * `failing` are due, and their checks have only failed. Any lift releases them.
+   */
+  failing: number;
+}
+
+/**
+ * One that is in force, as the shards that answer have it.
+ */
+export interface Suspension {
+  name: string;
+  chainId: number;
+  contract?: Address;
+  selector?: Hex;
+  prefix?: string;
+  set: Change;
+  /**
+   * `setIn` tells it from another of its name, in each shard. It is 0 for a shard that lacks it, or does not answer.
+   */
+  setIn: number[];
+  /**
+   * `lifting` means that it ends once its orders are cancelled.
+   */
+  lifting?: boolean;
+  /**
+   * `trouble` names a shard whose orders it may not hold.
+   */
+  trouble?: string;
+  /**
+   * `stopped` counts its orders. Only GET /v1/suspensions gives it.
+   */
+  stopped?: Stopped;
+}
+
+/**
  * Answers GET /v1/status. Totals cover only the shards that answered.
  */
 export interface Status {
@@ -1308,6 +1366,7 @@ export interface Status {
    */
   funds?: Funds[];
   watches?: Watch[];
+  suspensions?: Suspension[];
 }
 
 /**

@@ -236,6 +236,10 @@ func Status(w io.Writer, s *client.Status) error {
 		t.row()
 		t.chains(s.Chains, faults)
 		t.funds(s.Chains, s.Funds)
+		if len(s.Suspensions) > 0 {
+			t.row()
+			t.suspensions(s.Suspensions)
+		}
 		if len(s.Watches) > 0 {
 			t.row()
 			t.watches(s.Watches)

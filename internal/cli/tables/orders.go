@@ -102,6 +102,9 @@ func Order(w io.Writer, o *client.Order) error {
 		if check := o.LastCheck; check != nil {
 			t.field("last check", fmt.Sprintf("block %d: %s", check.BlockNumber, text(&check.Failure)))
 		}
+		if r := o.WouldHaveGone; r != nil {
+			t.row("would have gone", fmt.Sprintf("at %s, in block %d", text(r.At), r.BlockNumber))
+		}
 		if o.ChainID != 0 {
 			t.request(&o.Request)
 		}
@@ -214,6 +217,8 @@ func note(o *client.Order) string {
 		return "stopping, " + text(o.Stopping)
 	case o.Held:
 		return "held " + heldNote
+	case o.WouldHaveGone != nil && o.Nonce == nil:
+		return "would have gone at " + text(o.WouldHaveGone.At)
 	case o.LastCheck != nil && o.Nonce == nil:
 		return "last check, " + text(&o.LastCheck.Failure)
 	case o.State == client.Included:

@@ -93,6 +93,12 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 		o.time("at", check.At)
 		o.close()
 	}
+	if r := saved.Rehearsal; r != nil && r.PassedIn != 0 {
+		o.raw("would_have_gone", "{")
+		o.time("at", r.PassedAt)
+		o.number("block_number", r.Block)
+		o.close()
+	}
 	if saved.Failure == nil && saved.Hold != 0 && saved.Hold != order.Wanted {
 		o.raw("held", "true")
 	}

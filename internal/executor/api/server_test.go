@@ -44,7 +44,7 @@ func TestEveryRouteNeedsItsScope(t *testing.T) {
 		}
 		needed := map[string]tokens.Scope{"GET": tokens.Read, "POST": tokens.Submit, "PATCH": tokens.Admin}[strings.Fields(route.pattern)[0]]
 		if strings.HasPrefix(route.pattern, "POST /v1/recovery/") && route.pattern != "POST /v1/recovery/heard" || strings.HasSuffix(route.pattern, "/accept") ||
-			strings.HasPrefix(route.pattern, "POST /v1/watches/") {
+			strings.HasPrefix(route.pattern, "POST /v1/watches/") || strings.HasPrefix(route.pattern, "POST /v1/suspensions/") {
 			needed = tokens.Admin
 		}
 		for scope, secret := range r.secrets {

@@ -75,6 +75,7 @@ func (s *server) status(x *exchange) *client.Problem {
 	}
 	status.Executors, status.Signers, status.History = executors, signers, historyOf(answered)
 	status.Funds, status.Watches = fundsOf(answered), watchesOf(overviews)
+	status.Suspensions = suspensionsOf(overviews, false)
 	status.Warnings, status.Troubles = warningsOf(answered), troublesOf(&status, answered)
 	status.Health = client.Healthy
 	if len(status.Warnings)+len(status.Troubles) > 0 {

@@ -32,7 +32,10 @@ type Sieve struct{ check Check }
 
 // Sieve adds the reads of a stop's conditions.
 func (p *Plan) Sieve(o *wire.SiftOrder) Sieve {
-	c := Check{spec: o.Spec, run: -1, reads: make([]int, len(o.Spec.Preconditions)+1)}
+	c := Check{spec: o.Spec, run: -1, reads: make([]int, len(o.Spec.Preconditions))}
+	if o.Spec.Trigger != nil { // A suspended order may have none.
+		c.reads = append(c.reads, 0)
+	}
 	for i := range c.reads {
 		probe := &c.conditionAt(i).Probe
 		c.reads[i] = p.probe(probe, o.Guard != common.Address{} && probe.Append != nil)

@@ -46,6 +46,8 @@ type checker struct {
 	slotOf map[string]order.Slot
 	// turns holds the orders with slots of each exclusive tag and oco set, oldest first.
 	turns map[string][]*record
+	// suspensions are those that the log has set and not lifted.
+	suspensions []*order.Suspension
 	pasts
 	carriages
 }

@@ -21,6 +21,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 	k.version = state.Version()
 	k.auditRecovery(state, command, outcomes)
 	for i, op := range command.Ops {
+		k.auditSuspensions(&op, &outcomes[i])
 		switch {
 		case op.Grant != nil:
 			k.w.logf("%d/%x is granted to %q", op.Grant.Lane.ChainID, op.Grant.Lane.Signer[0], op.Grant.Holder)
@@ -121,6 +122,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	}
 	k.auditTreasury(r, old)
 	k.auditRun(r, old)
+	k.auditLifted(r, old)
 	k.auditTerms(r, old)
 	k.auditSumOfTries(r, old)
 	k.auditLeftGuard(old, o)

@@ -244,7 +244,7 @@ func (w *world) watchedStorm(shards int) {
 	inEveryShard((*world).found)(w)
 	v := w.startWatch()
 	deck, end := w.drawFaults(), w.paced(4*time.Second, 8*time.Second, 16*time.Second)
-	for _, f := range watchFaults {
+	for _, f := range slices.Concat(watchFaults, suspensionFaults) {
 		deck = append(deck, slices.Repeat([]fault{f}, f.weight*w.rand.IntN(3))...)
 	}
 	for _, shard := range w.shards {
@@ -254,6 +254,9 @@ func (w *world) watchedStorm(shards int) {
 		w.tradeOnChain()
 	}
 	inEveryShard((*world).heal)(w)
+	for _, shard := range w.shards {
+		shard.every(500*time.Millisecond, func() { shard.liftAll(false) })
+	}
 	v.limitRuns(order.DefaultMaxRuns) // Otherwise only the slow round would find that there is room.
 	w.run(max(v.unwantedUntil-w.now, 0) + v.chain.BlockTime)
 	w.awaitArmed(recoveryLimit + w.reopenedDelay() + w.drainTime())
@@ -282,18 +285,13 @@ func sprintSubject(id uint64, state order.SubjectState, o owed, runs []*record) 
 // watchedScenario has two nodes and a watch, once plain and once guarded.
 func watchedScenario(t *testing.T, script func(w *world, v *venue)) {
 	t.Helper()
-	t.Parallel()
-	for name, reshape := range map[string]func(*world){"plain": func(*world) {}, "guarded": guarded} {
-		t.Run(name, func(t *testing.T) {
-			scenario(t, publicPool, func(w *world, c *modelChain) {
-				c.addNode()
-				v := w.startWatch()
-				w.awaitArmed(5 * time.Second)
-				script(w, v)
-				w.closeVenue()
-			}, reshape)
-		})
-	}
+	bothRoutes(t, func(w *world, c *modelChain) {
+		c.addNode()
+		v := w.startWatch()
+		w.awaitArmed(5 * time.Second)
+		script(w, v)
+		w.closeVenue()
+	})
 }
 
 // putStop changes a stop, and waits for a block that has it.

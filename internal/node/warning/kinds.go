@@ -197,6 +197,10 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "Blocks come but none becomes final, so included orders do not end.",
 		Advice: "Compare the endpoints' finalized block with a block explorer's, and replace one that is stuck. If the chain itself has stopped finalizing, wait.",
 	},
+	wire.Suspended: {
+		Why:    "An operator has suspended some of a chain's orders. They are accepted and checked, and not signed.",
+		Advice: "`kestrel suspend list` counts those that would have gone, and `kestrel suspend lift` releases or cancels them.",
+	},
 	wire.WatchBehind: {
 		Urgent: true,
 		Why:    "A watch has read no new logs for 30 s, so new subjects get no runs.",

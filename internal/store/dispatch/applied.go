@@ -70,6 +70,7 @@ func (l *Leader) Applied(outcomes []ledger.Outcome, changes []ledger.Change, now
 	}
 	clear(slots)
 	l.trackWatches()
+	l.trackSuspensions()
 	for _, change := range l.absorbed.runs {
 		l.runMoved(change)
 	}

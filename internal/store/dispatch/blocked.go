@@ -67,6 +67,7 @@ func (l *Leader) stepSifts(c *chainState) {
 	if c.holder == nil || c.deferred {
 		return
 	}
+	l.stepRehearsals(c)
 	callTime := c.sifting.callTime
 	for f := l.schedule.NextSift(c.queue, callTime, l.now); f != nil; f = l.schedule.NextSift(c.queue, callTime, l.now) {
 		l.askSift(c, &wire.Sift{Turn: f.Turn, OfQueue: true}, f.Orders, func(answer *wire.Sifted) {

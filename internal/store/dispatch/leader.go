@@ -143,6 +143,8 @@ type Leader struct {
 	webhooks []*webhook
 	// watches is sorted by name.
 	watches []*watchState
+	// suspensions are those that the scheduler has been told of.
+	suspensions []*order.Suspension
 	// inherited are the last leader's warnings that still stand. firstEvent was the newest event as this term began.
 	inherited  []wire.Warning
 	firstEvent uint64
@@ -199,6 +201,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.schedule.AwaitAnswers(l.answerWait)
 	l.trackLanes()
 	l.trackWatches()
+	l.trackSuspensions()
 	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) { l.restartNoted = true })

@@ -16,6 +16,7 @@ func (l *Leader) Overview() *wire.Overview {
 		Shard: l.cfg.Shard, Leader: l.cfg.Name, Term: l.term, Applied: l.ledger.Applied(), Now: l.now.Wall,
 		Stores: l.stores(healthyLag), Counts: counts[:], History: slices.Clone(l.history.seconds), Warnings: l.Warnings(),
 		Versions: l.versions(), Recovering: l.ledger.Recovering(), BackedUp: l.witnessedBackup(), Watches: l.watchViews(), WatchesAt: l.ledger.WatchesAt(),
+		Suspensions: l.suspensionViews(),
 	}
 	for _, s := range l.sessions {
 		if l.alive(s) {

@@ -42,9 +42,11 @@ func (l *Leader) request(s *session, r *wire.Request) {
 		l.stepRecovery(s, r)
 	case r.Watch != nil:
 		l.changeWatch(s, r)
+	case r.Suspend != nil, r.Lift != nil:
+		l.changeSuspension(s, r)
 	case r.Configure != nil:
 		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
-	case r.Overview: // A pause reads one first, and must not wait behind a flood of orders.
+	case r.Overview, r.Stopped: // A pause reads one first, and must not wait behind a flood of orders.
 		l.propose(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
 	case r.Get != nil && l.ledger.MayLookUp():
 		l.proposeRequest(ledger.Op{LookUp: r.Get.Key}, func(ledger.Outcome) { l.read(s, r) })
@@ -190,6 +192,8 @@ func (l *Leader) read(s *session, r *wire.Request) {
 		}
 	case r.Subjects != nil:
 		s.reply(r, l.subjects(r.Subjects))
+	case r.Stopped:
+		s.reply(r, &wire.Reply{Overview: l.countStopped()})
 	case r.Slots != nil:
 		l.host.Scan(s.Peer, r)
 	case r.Overview:

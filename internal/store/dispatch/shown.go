@@ -13,12 +13,15 @@ import (
 // shower returns what prepares an order for a client. Any goroutine may call that.
 func (l *Leader) shower() func(*order.Order) order.Redacted {
 	// A new count makes a new map.
-	unreadable, counts, now := l.unreadableTriggers(), l.census.chains, l.now.Wall
+	unreadable, counts, suspensions, now := l.unreadableTriggers(), l.census.chains, l.suspensions, l.now.Wall
 	return func(o *order.Order) order.Redacted {
 		if chain := counts[o.Spec.ChainID]; chain != nil && o.State <= order.Queued {
 			if rule := chain.broken(o.Spec); rule != nil {
 				return order.Redact(delayed(o, now, fmt.Sprintf("the policy has come to forbid it (%v), so it cannot be sent", rule)))
 			}
+		}
+		if s := ledger.NewestCovering(suspensions, o.Spec); s != nil && o.State == order.Queued {
+			return order.Redact(delayed(o, now, fmt.Sprintf("the suspension %s keeps it from being signed", s.Name)))
 		}
 		return unreadable.shown(o)
 	}

@@ -32,15 +32,20 @@ func (l *Leader) changeWatch(s *session, r *wire.Request) {
 		if op.Watch != nil {
 			refusal = out.Refusal
 		}
-		switch {
-		case errors.Is(refusal, ledger.ErrNoWatch):
-			s.reply(r, &wire.Reply{Problem: wire.NotFound})
-		case refusal != nil:
-			s.reply(r, &wire.Reply{Problem: wire.Denied, Detail: refusal.Error()})
-		default:
-			s.reply(r, &wire.Reply{Overview: l.Overview()})
-		}
+		l.replyToChange(s, r, refusal, errors.Is(refusal, ledger.ErrNoWatch))
 	})
+}
+
+// replyToChange answers an operator. refusal may be nil, and missing means that it is for a name which nothing has.
+func (l *Leader) replyToChange(s *session, r *wire.Request, refusal error, missing bool) {
+	switch {
+	case missing:
+		s.reply(r, &wire.Reply{Problem: wire.NotFound})
+	case refusal != nil:
+		s.reply(r, &wire.Reply{Problem: wire.Denied, Detail: refusal.Error()})
+	default:
+		s.reply(r, &wire.Reply{Overview: l.Overview()})
+	}
 }
 
 func (l *Leader) watchViews() (views []wire.WatchView) {

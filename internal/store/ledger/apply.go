@@ -89,6 +89,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 	}
 	l.legally(l.keepRecovering)
 	l.legally(l.keepRemoving)
+	l.keepLifting()
 	l.legally(l.runTimers)
 	created := int(l.meta.LastOrder - before)
 	l.settle(created)
@@ -191,6 +192,12 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		out.Refusal = l.changeWatch(op.Watch)
 	case op.Resolved != nil:
 		l.resolved(op.Resolved)
+	case op.Suspend != nil:
+		out.Refusal = l.suspend(op.Suspend)
+	case op.Lift != nil:
+		out.Refusal = l.lift(op.Lift)
+	case op.Rehearsed != nil:
+		l.rehearse(op.Rehearsed)
 	case op.HaltAll != "":
 		l.haltInWords(op.HaltAll)
 	}

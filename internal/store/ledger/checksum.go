@@ -59,6 +59,11 @@ func (l *Ledger) report(old, fresh *order.Order) {
 	l.changes, s.ends = append(l.changes, Change{Old: old, New: fresh}), append(s.ends, len(s.changes))
 }
 
+// sumAlso adds a change that is no order's.
+func (l *Ledger) sumAlso(name string, numbers ...uint64) {
+	l.lineage.Checksum = xxhash.Sum64(summand(nil).numbers(l.lineage.Checksum).text(name).numbers(numbers...))
+}
+
 func (l *Ledger) sumChanges() {
 	s, m := &l.sums, &l.meta
 	b := summand(s.buf[:0]).numbers(l.lineage.Checksum, m.Applied, m.LastEvent)

@@ -284,8 +284,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 39
-	o = append(o, 0xdc, 0x0, 0x27)
+	// array header, size 42
+	o = append(o, 0xdc, 0x0, 0x2a)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -542,6 +542,32 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Wake.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Wake")
+			return
+		}
+	}
+	if z.Suspend == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Suspend.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspend")
+			return
+		}
+	}
+	if z.Lift == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lift.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lift")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rehearsed)))
+	for za0010 := range z.Rehearsed {
+		o, err = z.Rehearsed[za0010].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rehearsed", za0010)
 			return
 		}
 	}
@@ -1345,6 +1371,65 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Suspend = nil
+		} else {
+			if z.Suspend == nil {
+				z.Suspend = new(order.Suspension)
+			}
+			bts, err = z.Suspend.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspend")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lift = nil
+		} else {
+			if z.Lift == nil {
+				z.Lift = new(wire.Lift)
+			}
+			bts, err = z.Lift.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lift")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rehearsed")
+			return
+		}
+		if cap(z.Rehearsed) >= int(zb0017) {
+			z.Rehearsed = (z.Rehearsed)[:zb0017]
+		} else {
+			z.Rehearsed = make([]Rehearsed, zb0017)
+		}
+		for za0010 := range z.Rehearsed {
+			bts, err = z.Rehearsed[za0010].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rehearsed", za0010)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1490,6 +1575,20 @@ func (z *Op) Msgsize() (s int) {
 	} else {
 		s += z.Wake.Msgsize()
 	}
+	if z.Suspend == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Suspend.Msgsize()
+	}
+	if z.Lift == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lift.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0010 := range z.Rehearsed {
+		s += z.Rehearsed[za0010].Msgsize()
+	}
 	return
 }
 
@@ -1543,6 +1642,81 @@ func (z *Privacy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Privacy) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Rehearsed) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Revision)
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendBool(o, z.Passed)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Rehearsed) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Order.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Revision, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Revision")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Passed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Rehearsed) Msgsize() (s int) {
+	s = 1 + z.Order.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

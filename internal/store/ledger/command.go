@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
-//msgp:vartuple Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
+//msgp:vartuple Rehearsed Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -92,9 +92,20 @@ type Op struct {
 	Resolved *wire.Resolved
 	// Wake counts from version 8.
 	Wake *Wake
+	// Suspend and Lift, which are in the name of By, and Rehearsed count from version 8.
+	Suspend   *order.Suspension
+	Lift      *wire.Lift
+	Rehearsed []Rehearsed
 
 	// proven may hold a proof for each transaction of Journal. It is not in the log.
 	proven []proof
+}
+
+// Rehearsed is what a sift found of a suspended order.
+type Rehearsed struct {
+	Order           order.ID
+	Revision, Block uint64
+	Passed          bool
 }
 
 // AfterRule sets a chain's AfterIncluded.
@@ -181,7 +192,7 @@ type Outcome struct {
 	Results []wire.Result
 	// Missing means that Configure named no lane or chain of this shard.
 	Missing bool
-	// Committed is how many transactions of a Journal were committed, and Refusal why no more were, or why a Watch was not changed.
+	// Committed is how many transactions of a Journal were committed, and Refusal why no more were, or why a watch or a suspension was not changed.
 	Committed int
 	Refusal   error
 	// Member is the place of the member for which a carrier was refused, if it was for one.

@@ -32,6 +32,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if old != nil {
 		fresh.Told = old.Told
 	}
+	if old != nil && fresh.Rehearsal == nil {
+		fresh.Rehearsal = keptRehearsal(old)
+	}
 	if old != nil && fresh.Refused == nil {
 		fresh.Refused = old.Refused
 	}

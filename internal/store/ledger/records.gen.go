@@ -1940,8 +1940,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -2001,6 +2001,18 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.UnnamedFees)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspensions)))
+	for za0005 := range z.Suspensions {
+		if z.Suspensions[za0005] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Suspensions[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspensions", za0005)
+				return
+			}
+		}
+	}
 	return
 }
 
@@ -2184,6 +2196,38 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspensions")
+			return
+		}
+		if cap(z.Suspensions) >= int(zb0006) {
+			z.Suspensions = (z.Suspensions)[:zb0006]
+		} else {
+			z.Suspensions = make([]*order.Suspension, zb0006)
+		}
+		for za0005 := range z.Suspensions {
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Suspensions[za0005] = nil
+			} else {
+				if z.Suspensions[za0005] == nil {
+					z.Suspensions[za0005] = new(order.Suspension)
+				}
+				bts, err = z.Suspensions[za0005].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Suspensions", za0005)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2198,7 +2242,7 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *meta) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + z.LastOrder.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (7 * (msgp.Uint64Size)) + msgp.IntSize + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + z.LastOrder.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize + (7 * (msgp.Uint64Size)) + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0002 := range z.Ceded {
 		s += z.Ceded[za0002].Msgsize()
 	}
@@ -2210,7 +2254,14 @@ func (z *meta) Msgsize() (s int) {
 	for za0004 := range z.Superseding {
 		s += msgp.StringPrefixSize + len(z.Superseding[za0004])
 	}
-	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize() + z.LastBefore7.Msgsize() + z.LastBefore8.Msgsize() + msgp.BoolSize
+	s += z.LastBefore5.Msgsize() + z.MarkSecret.Msgsize() + msgp.Uint64Size + z.LastBefore6.Msgsize() + z.LastBefore7.Msgsize() + z.LastBefore8.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0005 := range z.Suspensions {
+		if z.Suspensions[za0005] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Suspensions[za0005].Msgsize()
+		}
+	}
 	return
 }
 

@@ -47,6 +47,8 @@ type meta struct {
 	LastBefore8 order.ID
 	// UnnamedFees means that a lost history has paid for a carrier whose receipt does not name every member. It is set from version 8.
 	UnnamedFees bool
+	// Suspensions are kept from version 8, oldest first.
+	Suspensions []*order.Suspension
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.

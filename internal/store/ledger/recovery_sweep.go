@@ -46,23 +46,30 @@ func (l *Ledger) runSweeps() {
 	}
 	for len(r.Sweeps) > 0 {
 		s := &r.Sweeps[0]
-		step := l.stepOf(s)
-		for ; s.Next <= s.Last; s.Next++ {
-			// Which ended orders are in memory differs between replicas, so only unsigned ones count.
-			if last := l.orders.byID.vacantTo(s.Next); last != 0 {
-				s.Next = min(s.Last, last)
-			} else if e := l.orders.byID.get(s.Next); e != nil && e.order.State <= order.Queued {
-				if left--; left < 0 {
-					return
-				}
-				step(e.order)
-			}
+		if !l.sweepUnsigned(&s.Next, s.Last, &left, l.stepOf(s)) {
+			return
 		}
 		if s.Kind == endingDoubt {
 			l.dropSettledClaims()
 		}
 		r.Sweeps = r.Sweeps[1:]
 	}
+}
+
+// sweepUnsigned takes a step for as many unsigned orders as are left, from next to last, and reports whether that was all.
+func (l *Ledger) sweepUnsigned(next *order.ID, last order.ID, left *int, step func(*order.Order)) (done bool) {
+	for ; *next <= last; *next++ {
+		// Which ended orders are in memory differs between replicas, so only unsigned ones count.
+		if vacant := l.orders.byID.vacantTo(*next); vacant != 0 {
+			*next = min(last, vacant)
+		} else if e := l.orders.byID.get(*next); e != nil && e.order.State <= order.Queued {
+			if *left--; *left < 0 {
+				return false
+			}
+			step(e.order)
+		}
+	}
+	return true
 }
 
 // stepOf returns what a sweep does to each unsigned order.

@@ -70,5 +70,5 @@ func (l *Ledger) HasWork(now order.Time) bool {
 	if next, ok := l.timers.Min(); ok && next.at <= now {
 		return true
 	}
-	return l.unsettled || len(l.meta.Superseding) > 0 || len(l.recovery.Sweeps) > 0 || l.dependents.stale.Len() > 0 || l.watches.removing() != nil
+	return l.unsettled || len(l.meta.Superseding) > 0 || len(l.recovery.Sweeps) > 0 || l.dependents.stale.Len() > 0 || l.watches.removing() != nil || l.firstLifted() >= 0
 }

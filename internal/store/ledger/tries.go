@@ -20,7 +20,7 @@ func (l *Ledger) sumsTries() bool { return max(l.version, l.Version()) >= sumsTr
 
 // mayStartTry reports whether an order may get a slot. Every try, the first too, passes here as it is journaled.
 func (l *Ledger) mayStartTry(o *order.Order) bool {
-	return o.State == order.Queued && !l.awaitsHold(o) && l.successOf(o.Spec.Key) == nil && l.isOwed(o)
+	return o.State == order.Queued && !l.awaitsHold(o) && l.successOf(o.Spec.Key) == nil && l.isOwed(o) && l.SuspensionOf(o.Spec) == nil
 }
 
 // noopWon is why a try is void whose call had outbid its no-op.

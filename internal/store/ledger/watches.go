@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -137,7 +136,7 @@ func (l *Ledger) putWatch(w *Watch) { l.noteWatchRow(w.Watch.Name, w.Generation,
 // noteWatchRow has a row saved with the next checkpoint, and adds it to the checksum.
 func (l *Ledger) noteWatchRow(row string, numbers ...uint64) {
 	l.watches.unsaved[row] = struct{}{}
-	l.lineage.Checksum = xxhash.Sum64(summand(nil).numbers(l.lineage.Checksum).text(row).numbers(numbers...))
+	l.sumAlso(row, numbers...)
 }
 
 // BarToWatch returns why a change would be refused, or nil.

@@ -46,11 +46,7 @@ func owes(n, version int, terms string, edits ...func(*order.Spec)) wire.Answer 
 
 func (r *rig) change(change wire.WatchChange, refusal string) {
 	r.Helper()
-	got := ""
-	if err := r.do(ledger.Op{Watch: &change, By: "operator"}).Refusal; err != nil {
-		got = err.Error()
-	}
-	r.says(got, refusal)
+	r.operate(ledger.Op{Watch: &change}, refusal)
 }
 
 func (r *rig) define(w *order.Watch) {

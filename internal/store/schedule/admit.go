@@ -27,7 +27,7 @@ type takenRoom struct {
 	// tickets counts them all, and few, by priority, those among the first fewTickets of their tag.
 	tickets int
 	few     [order.Priorities]int
-	// forbidden wait for the policy, and unfed for a source.
+	// forbidden wait for the policy, a suspension or a resolver, and unfed for a source.
 	forbidden, unfed int
 }
 
@@ -46,7 +46,7 @@ func (r *takenRoom) count(t *Ticket, sign int) {
 func (r *takenRoom) countNap(t *Ticket, sign int) {
 	switch {
 	case t.order.Spec.Trigger != nil:
-	case t.nap.reason == wire.ForPolicy:
+	case t.nap.reason == wire.ForPolicy, t.nap.reason == wire.ForSuspension, t.nap.reason == wire.ForAnswer:
 		r.forbidden += sign
 	case t.nap.reason == wire.ForSource:
 		r.unfed += sign

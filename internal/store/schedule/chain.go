@@ -43,6 +43,7 @@ type Chain struct {
 	quarantine quarantine
 	failing    failingLine
 	crowds     crowds
+	rehearsals rehearsals
 	holding    holding
 	vanguard   vanguard
 	// mendedAt is when the orders of a source that had mended were last woken.

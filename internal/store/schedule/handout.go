@@ -315,7 +315,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	if t.company != 0 && t.company <= len(f.items) {
 		return false
 	}
-	if s.sleepsForAnswer(t) {
+	if s.sleepsSuspended(t) || s.sleepsForAnswer(t) {
 		return true
 	}
 	t.reroute()

@@ -80,8 +80,9 @@ type Scheduler struct {
 	aliases order.ID
 	batches uint64
 	// began is when the term did.
-	began     order.Time
-	revisions revisions
+	began       order.Time
+	revisions   revisions
+	suspensions []*order.Suspension
 	// answerWait is what AwaitAnswers was given.
 	answerWait func(*order.Order) time.Duration
 	places     places

@@ -24,12 +24,12 @@ var (
 	inputs = []any{
 		client.BatchInput{}, client.CancelInput{}, client.Settings{},
 		client.AcceptInput{}, client.FenceInput{}, client.AdoptInput{}, client.DismissInput{}, client.ResumeInput{}, client.ReleaseInput{},
-		client.PreviewInput{}, client.RemoveInput{},
+		client.PreviewInput{}, client.RemoveInput{}, client.SuspendInput{}, client.LiftInput{},
 	}
 	replies = []any{
 		client.BatchReply{}, client.OrderPage{}, client.Position{}, client.CancelSummary{}, client.Event{}, client.JournalPage{},
 		client.LaneList{}, client.Status{}, client.Recovery{}, client.OutsidePage{}, client.Resolutions{},
-		client.WatchList{}, client.SubjectPage{}, client.SubjectRuns{}, client.Preview{},
+		client.WatchList{}, client.SubjectPage{}, client.SubjectRuns{}, client.Preview{}, client.SuspensionList{},
 	}
 )
 

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/cli/tables"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
+)
+
+type suspendCommand struct {
+	Add  suspendAddCommand  `cmd:"" help:"Sign none of a chain's orders, or of those that the flags choose. They are still accepted and checked."`
+	List suspendListCommand `cmd:"" help:"Show each suspension, and count the orders that would have gone."`
+	Lift suspendLiftCommand `cmd:"" help:"End a suspension, and release or cancel the orders that would have gone."`
+}
+
+type suspendAddCommand struct {
+	Name     string           `arg:"" help:"A name for it."`
+	ChainID  uint64           `aliases:"chain" required:"" placeholder:"ID" help:"The chain."`
+	Contract *config.Address  `placeholder:"ADDRESS" help:"Only the orders that call this."`
+	Function *config.Selector `placeholder:"SIGNATURE" help:"Only those that call this, such as 'liquidate(address)' or 0x2f865568."`
+	Prefix   *string          `help:"Only those whose keys start with this."`
+	apiFlags
+}
+
+func (c *suspendAddCommand) Run(ctx context.Context) error {
+	input := client.SuspendInput{Name: c.Name, ChainID: c.ChainID, Contract: (*common.Address)(c.Contract)}
+	if c.Function != nil && !c.Function.Any {
+		input.Selector = c.Function.Bytes[:]
+	}
+	if c.Prefix != nil {
+		if input.Prefix = *c.Prefix; input.Prefix == "" {
+			return errors.New("--prefix is empty; leave it out to cover every key")
+		}
+	}
+	return askAPI(ctx, &c.apiFlags, tables.Suspensions, func(ctx context.Context, api *client.Client) (*client.SuspensionList, error) {
+		return api.Suspend(ctx, input)
+	})
+}
+
+type suspendListCommand struct{ apiFlags }
+
+func (c *suspendListCommand) Run(ctx context.Context) error {
+	return askAPI(ctx, &c.apiFlags, tables.Suspensions, func(ctx context.Context, api *client.Client) (*client.SuspensionList, error) {
+		return api.Suspensions(ctx)
+	})
+}
+
+type suspendLiftCommand struct {
+	Name    string `arg:"" help:"The suspension's name."`
+	Release bool   `xor:"orders" help:"Let the orders that would have gone be checked and signed."`
+	Cancel  bool   `xor:"orders" help:"Cancel them, since another keeper may have made their trades."`
+	apiFlags
+}
+
+func (c *suspendLiftCommand) Run(ctx context.Context) error {
+	return c.withClient(func(api *client.Client) error {
+		ctx, cancel := c.trying(ctx)
+		defer cancel()
+		list, err := api.Suspensions(ctx)
+		if err != nil {
+			return err
+		}
+		if list.Suspensions = slices.DeleteFunc(list.Suspensions, func(s client.Suspension) bool { return s.Name != c.Name }); len(list.Suspensions) == 0 {
+			return fmt.Errorf("there is no suspension named %q", c.Name)
+		}
+		if err := printAnswer(&c.apiFlags, tables.Suspensions, list); err != nil {
+			return err
+		}
+		input := client.LiftInput{Name: c.Name, SetIn: make([]uint64, len(list.Suspensions[0].SetIn)), Orders: client.LiftReleases}
+		for _, s := range list.Suspensions { // Shards may differ on what the name covers.
+			for shard, setIn := range s.SetIn {
+				input.SetIn[shard] = max(input.SetIn[shard], setIn)
+			}
+		}
+		if c.Cancel {
+			input.Orders = client.LiftCancels
+		} else if !c.Release {
+			return errors.New("nothing was lifted: give --release, or --cancel if another keeper may have made the trades that would have gone")
+		}
+		if _, err = api.Lift(ctx, input); err == nil && !c.JSON {
+			fmt.Println("\nLifted.")
+		}
+		return err
+	})
+}

@@ -1,0 +1,49 @@
+package tables
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+)
+
+// Suspensions prints a line for each.
+func Suspensions(w io.Writer, list *client.SuspensionList) error {
+	return write(w, func(t table) { t.suspensions(list.Suspensions) })
+}
+
+func (t table) suspensions(all []client.Suspension) {
+	t.row("SUSPENSION", "CHAIN", "COVERS", "SET", "NOTE")
+	for _, s := range all {
+		var notes []string
+		if n := s.Stopped; n != nil {
+			notes = append(notes, fmt.Sprintf("%d would have gone (%d passed a check, %d due with no verdict), %d only failed theirs",
+				n.WouldHaveGone, n.Passed, n.WouldHaveGone-n.Passed, n.Failing))
+		}
+		if s.Lifting {
+			notes = append(notes, "it ends once those that would have gone are cancelled")
+		}
+		if s.Trouble != "" {
+			notes = append(notes, s.Trouble)
+		}
+		t.row(s.Name, s.ChainID, covered(&s), s.Set, strings.Join(notes, "; "))
+	}
+}
+
+func covered(s *client.Suspension) string {
+	var parts []string
+	if s.Contract != (common.Address{}) {
+		parts = append(parts, "calls to "+s.Contract.Hex())
+	}
+	if len(s.Selector) > 0 {
+		parts = append(parts, "function "+s.Selector.String())
+	}
+	if s.Prefix != "" {
+		parts = append(parts, fmt.Sprintf("keys from %q", s.Prefix))
+	}
+	return cmp.Or(strings.Join(parts, ", "), "all orders")
+}

@@ -1,0 +1,135 @@
+package api
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+var (
+	suspendRule = ruleFor[client.SuspendInput]("SuspendInput")
+	liftRule    = ruleFor[client.LiftInput]("LiftInput")
+)
+
+// suspend needs no position: a copy that is delayed past a lift only suspends again, with a warning.
+func (s *server) suspend(x *exchange) *client.Problem {
+	input, refusal := decode[client.SuspendInput](x.body, suspendRule)
+	if refusal != nil {
+		return refusal
+	}
+	asked := &order.Suspension{Name: input.Name, ChainID: input.ChainID, Contract: *cmp.Or(input.Contract, &common.Address{}), Selector: input.Selector, Prefix: input.Prefix}
+	switch err := asked.Fault(); {
+	case err != nil:
+		return problem(client.CodeInvalidField, "%v", err)
+	case input.Contract != nil && asked.Contract == (common.Address{}):
+		return fieldProblem(client.CodeInvalidField, "contract", "is the zero address; leave it out to cover every contract")
+	case s.Node.Current().Chain(asked.ChainID) == nil:
+		return fieldProblem(client.CodeUnknownChain, "chain_id", "chain %d is not configured", asked.ChainID)
+	}
+	return s.changeSuspensions(x, func(int) wire.Request { return wire.Request{Suspend: asked} })
+}
+
+func (s *server) lift(x *exchange) *client.Problem {
+	input, refusal := decode[client.LiftInput](x.body, liftRule)
+	if refusal != nil {
+		return refusal
+	} else if len(input.SetIn) != len(s.Store.Shards) {
+		return fieldProblem(client.CodeInvalidField, "set_in", "must be as GET /v1/suspensions gives it")
+	}
+	return s.changeSuspensions(x, func(shard int) wire.Request {
+		return wire.Request{Lift: &wire.Lift{Name: input.Name, SetIn: input.SetIn[shard], Cancel: input.Orders == client.LiftCancels}}
+	})
+}
+
+// changeSuspensions asks every shard, whatever the others answer. One that has no such suspension to lift has nothing left to do.
+func (s *server) changeSuspensions(x *exchange, request func(shard int) wire.Request) *client.Problem {
+	overviews, changed := make([]*wire.Overview, len(s.Store.Shards)), make([]bool, len(s.Store.Shards))
+	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		if refusal := s.lacksSuspensions(shard); refusal != nil {
+			return refusal
+		}
+		reply, unsure, refusal := x.change(shard, request(shard.Number))
+		switch changed[shard.Number] = unsure || refusal == nil; {
+		case refusal == nil:
+			overviews[shard.Number] = reply.Overview
+		case reply != nil && reply.Problem == wire.NotFound:
+			overviews[shard.Number], refusal = &wire.Overview{}, nil
+		case reply != nil && reply.Problem == wire.Denied:
+			refusal = problem(client.CodeConflict, "%s", reply.Detail)
+		}
+		return refusal
+	})...)
+	if slices.Contains(changed, true) {
+		s.Node.Log.Info("suspensions changed", "by", x.token.Name, "request", excerpt(x.body), "everywhere", refusal == nil)
+		if refusal != nil {
+			return problem(client.CodeOutcomeUnknown, "only some shards may have the change (%s); make it again, through any executor", refusal.Detail)
+		}
+	}
+	if refusal == nil {
+		x.sendValue(client.SuspensionList{Suspensions: suspensionsOf(overviews, false)})
+	}
+	return refusal
+}
+
+func (s *server) lacksSuspensions(shard *storeclient.Shard) *client.Problem {
+	version, refusal := s.versionUpTo(shard, order.SuspensionsFrom)
+	if refusal == nil && version < order.SuspensionsFrom {
+		return needsUpgrade("suspension", order.SuspensionsFrom, version)
+	}
+	return refusal
+}
+
+// suspensions fails unless every shard answers, since an operator decides by its counts. The status lists them meanwhile.
+func (s *server) suspensions(x *exchange) *client.Problem {
+	overviews := make([]*wire.Overview, len(s.Store.Shards))
+	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		if refusal := s.lacksSuspensions(shard); refusal != nil {
+			return refusal
+		}
+		reply, refusal := read(x.request.Context(), shard, wire.Request{Stopped: true, By: x.reader()})
+		if refusal == nil {
+			overviews[shard.Number] = reply.Overview
+		}
+		return refusal
+	})...)
+	if refusal == nil {
+		x.sendValue(client.SuspensionList{Suspensions: suspensionsOf(overviews, true)})
+	}
+	return refusal
+}
+
+// suspensionsOf sums up each shard's overview, which may be nil. counted means that they have the counts.
+func suspensionsOf(overviews []*wire.Overview, counted bool) (all []client.Suspension) {
+	var firsts []*order.Suspension
+	for shard, overview := range overviews {
+		for _, view := range cmp.Or(overview, &wire.Overview{}).Suspensions {
+			s := view.Suspension
+			at := slices.IndexFunc(firsts, func(first *order.Suspension) bool { return first.Name == s.Name && first.CoversAs(s) })
+			if at < 0 {
+				at, firsts = len(all), append(firsts, s)
+				all = append(all, client.Suspension{
+					Name: s.Name, ChainID: s.ChainID, Contract: s.Contract, Selector: s.Selector, Prefix: s.Prefix,
+					Set: &client.Change{By: s.Set.By, At: s.Set.At.Std()}, SetIn: make([]uint64, len(overviews)),
+				})
+			}
+			sum := &all[at]
+			if sum.SetIn[shard], sum.Lifting = s.SetIn, sum.Lifting || s.LiftedBy != ""; counted {
+				n := cmp.Or(sum.Stopped, &client.Stopped{})
+				sum.Stopped = &client.Stopped{WouldHaveGone: n.WouldHaveGone + view.Stopped, Passed: n.Passed + view.Passed, Failing: n.Failing + view.Failing}
+			}
+		}
+	}
+	for i := range all {
+		if shard := slices.Index(all[i].SetIn, 0); shard >= 0 && !all[i].Lifting {
+			all[i].Trouble = fmt.Sprintf("shard %d lacks it, or does not answer; add it again, or lift it again", shard)
+		}
+	}
+	return all
+}

@@ -1,0 +1,86 @@
+package order
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/common"
+)
+
+//go:generate go tool msgp -io=false -tests=false -o suspension.gen.go
+//msgp:replace common.Address with:packedAddress
+//msgp:vartuple Suspension Rehearsal
+
+// SuspensionsFrom is the first version that has suspensions.
+const SuspensionsFrom = 8
+
+// Suspension keeps some of a chain's orders from getting a try. Each shard has its own copy. It is immutable once shared.
+type Suspension struct {
+	Name    string
+	ChainID uint64
+	// Contract, Selector and Prefix narrow it, unless they are zero.
+	Contract common.Address
+	Selector []byte
+	Prefix   string
+
+	// The ledger sets the rest. SetIn is the index of the entry that set it.
+	Set   Change
+	SetIn uint64
+	// LiftedBy, unless empty, is the token in whose name the orders from Next to Last are yet to be cancelled, if they would have gone.
+	LiftedBy   string
+	Next, Last ID
+}
+
+// Rehearsal is what was found of an order's check while it was suspended.
+type Rehearsal struct {
+	// PassedIn and FailedIn are the indexes of the entries that recorded that, or zero. Each counts for the suspensions that were set by then.
+	PassedIn, FailedIn uint64
+	// PassedAt and Block are of the pass.
+	PassedAt Time
+	Block    uint64
+}
+
+// nameFault says why text cannot name a watch or a suspension, or returns nil.
+func nameFault(name string) error {
+	if name == "" || len(name) > MaxWatchName || strings.Trim(name, "abcdefghijklmnopqrstuvwxyz0123456789-") != "" {
+		return fmt.Errorf("the name must be 1 to %d lower-case letters, digits or hyphens", MaxWatchName)
+	}
+	return nil
+}
+
+// Fault says why a suspension cannot be set, or returns nil.
+func (s *Suspension) Fault() error {
+	if len(s.Selector) != 0 && len(s.Selector) != MinStem {
+		return errors.New("a selector has four bytes")
+	}
+	return nameFault(s.Name)
+}
+
+// CoversAs reports whether two suspensions cover the same orders.
+func (s *Suspension) CoversAs(t *Suspension) bool {
+	return s.ChainID == t.ChainID && s.Contract == t.Contract && bytes.Equal(s.Selector, t.Selector) && s.Prefix == t.Prefix
+}
+
+// Covers reports whether it holds an order back. It holds no top-up, since what is signed may need that to finish.
+func (s *Suspension) Covers(spec *Spec) bool {
+	return spec.ChainID == s.ChainID && (s.Contract == common.Address{} || s.Contract == spec.Call.To) &&
+		bytes.HasPrefix(spec.Call.Data, s.Selector) && strings.HasPrefix(spec.Key, s.Prefix) && !IsTopUpKey(spec.Key)
+}
+
+// Passed reports whether an order's check has passed since it was set.
+func (s *Suspension) Passed(o *Order) bool {
+	return o.Rehearsal != nil && o.Rehearsal.PassedIn >= s.SetIn
+}
+
+// Failed reports whether an order's check has failed since then.
+func (s *Suspension) Failed(o *Order) bool {
+	return o.Rehearsal != nil && o.Rehearsal.FailedIn >= s.SetIn
+}
+
+// HasStopped reports whether an open order without a slot would have gone but for the suspension. One that is due and has no verdict is taken to.
+// A watch's run is not: its resolver knows whether another keeper has made that trade.
+func (s *Suspension) HasStopped(o *Order) bool {
+	return s.Covers(o.Spec) && !IsRunKey(o.Spec.Key) && (s.Passed(o) || o.State == Queued && !s.Failed(o))
+}

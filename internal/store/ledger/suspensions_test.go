@@ -1,0 +1,139 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func (r *rig) operate(op ledger.Op, refusal string) {
+	r.Helper()
+	op.By = "operator"
+	got := ""
+	if err := r.do(op).Refusal; err != nil {
+		got = err.Error()
+	}
+	r.says(got, refusal)
+}
+
+// suspend returns what lifts it.
+func (r *rig) suspend(s order.Suspension) *wire.Lift {
+	r.Helper()
+	s.ChainID = max(s.ChainID, 1)
+	r.operate(ledger.Op{Suspend: &s}, "")
+	return &wire.Lift{Name: s.Name, SetIn: r.Applied()}
+}
+
+func (r *rig) rehearsed(key string, passed bool) {
+	o := r.Order(key)
+	r.do(ledger.Op{Rehearsed: []ledger.Rehearsed{{Order: o.ID, Revision: o.Spec.Revision, Block: r.Applied(), Passed: passed}}})
+}
+
+func TestASuspensionKeepsOnlyWhatItCoversFromAnyRoute(t *testing.T) {
+	for name, c := range map[string]struct {
+		order.Suspension
+		covers bool
+	}{
+		"the chain": {order.Suspension{}, true}, "another chain": {order.Suspension{ChainID: 2}, false},
+		"the contract": {order.Suspension{Contract: common.Address{0xc}}, true}, "another contract": {order.Suspension{Contract: common.Address{0xd}}, false},
+		"the function": {order.Suspension{Selector: []byte("stop")}, true}, "another function": {order.Suspension{Selector: []byte("fill")}, false},
+		"the prefix": {order.Suspension{Prefix: "stop-"}, true}, "the prefix of another function": {order.Suspension{Prefix: "stop-", Selector: []byte("fill")}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGuarded(t, func(r *guardRig) {
+				c.Name = "halt"
+				lift := r.suspend(c.Suspension)
+				if r.accept(spec("stop-1")); c.covers {
+					r.expectUnsignable("stop-1")
+					r.operate(ledger.Op{Lift: lift}, "")
+				}
+				r.trade("stop-1")
+			})
+		})
+	}
+}
+
+func TestWhatIsSignedFinishesUnderASuspensionAndSoDoTopUps(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("signed"), spec(order.TopUpKey(1, 1)))
+		must.Do(r, r.try(laneA, noGuard, "signed"))
+		r.suspend(order.Suspension{Name: "all"})
+		must.Do(r, r.replace(order.Slot{Lane: laneA}, order.FeeBump))
+		r.include(laneA)
+		r.trade(order.TopUpKey(1, 1))
+		r.expect("signed", order.Confirmed, "")
+	})
+}
+
+func TestLiftingCancelsJustTheOrdersThatWouldHaveGone(t *testing.T) {
+	runWatched(t, func(r *guardRig) {
+		earlier := r.suspend(order.Suspension{Name: "earlier"})
+		r.accept(spec("passed before"))
+		r.rehearsed("passed before", true)
+		r.operate(ledger.Op{Lift: earlier}, "")
+
+		lift := r.suspend(order.Suspension{Name: "all"})
+		r.accept(spec("passed"), spec("unjudged"), spec("failed"), spec("failed first"), spec("revised"), spec("resting", stopAtFive))
+		r.answer(owes(1, 0, ""))
+		for _, key := range []string{"passed before", "failed", "failed first"} {
+			r.rehearsed(key, false)
+		}
+		for _, key := range []string{"passed", "failed first", "revised", runKey(1, 1)} {
+			r.rehearsed(key, true)
+		}
+		first := *r.Order("passed").Rehearsal
+		r.rehearsed("passed", true)
+		if r.rehearsed("passed", false); *r.Order("passed").Rehearsal != first {
+			r.Fatalf("the first pass is replaced by %+v", r.Order("passed").Rehearsal)
+		}
+		r.accept(spec("revised", revisedOnce, stopAtFive))
+
+		lift.Cancel = true
+		r.operate(ledger.Op{Lift: lift}, "")
+		for _, key := range []string{"passed", "unjudged", "failed first", "revised"} {
+			r.expect(key, order.Failed, order.Cancelled)
+		}
+		r.expect("resting", order.Waiting, "")
+		for _, key := range []string{"passed before", "failed", runKey(1, 1)} {
+			r.trade(key)
+		}
+	})
+}
+
+func TestASuspensionHoldsUntilItsLastOrderIsCancelled(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		const count = 9000
+		var many []ledger.Submission
+		for n := range count {
+			many = append(many, ledger.Submission{Spec: spec(fmt.Sprint(n))})
+		}
+		lift := r.suspend(order.Suspension{Name: "all"})
+		r.do(ledger.Op{Submit: many})
+		r.operate(ledger.Op{Lift: &wire.Lift{Name: "all", SetIn: lift.SetIn, Cancel: true}}, "")
+		if last := fmt.Sprint(count - 1); r.try(laneA, noGuard, last) == nil || r.Order(last).Ended() || !r.HasWork(r.now) {
+			r.Fatalf("the last order is %s", r.Order(last).State)
+		}
+		if r.operate(ledger.Op{Lift: lift}, "being cancelled"); r.Counts()[order.Failed] != count || len(r.Suspensions()) != 0 {
+			r.Fatalf("the counts are %v", r.Counts())
+		}
+	})
+}
+
+func TestADelayedLiftLeavesALaterSuspensionOfItsName(t *testing.T) {
+	runAt(t, 7, func(r *rig) { r.operate(ledger.Op{Suspend: &order.Suspension{Name: "all", ChainID: 1}}, "version 8") })
+	run(t, func(r *rig) {
+		lift := r.suspend(order.Suspension{Name: "all"})
+		r.suspend(order.Suspension{Name: "all"})
+		r.operate(ledger.Op{Suspend: &order.Suspension{Name: "all", ChainID: 2}}, "other orders")
+		r.operate(ledger.Op{Lift: lift}, "")
+		r.operate(ledger.Op{Lift: lift}, "no suspension")
+		r.suspend(order.Suspension{Name: "all"})
+		r.operate(ledger.Op{Lift: lift}, "stays")
+	})
+}

@@ -1,0 +1,33 @@
+# Suspensions
+
+**The problem.** An independent tester, a model, could neither stop one function nor try Kestrel beside the keeper that it was to replace. Taking a function off the allow list refused its new orders, cancelling a prefix spent its keys,
+and on a paused chain nothing was checked.
+
+**The design.** A suspension is a rule in the ledger, which `mayStartTry` applies to every try of either route. Setting one changes no order. A due order that it covers stays `queued`, and sleeps in the scheduler.
+It is [sifted](blocked-stops.md) until it passes, and the order records its first failure and its first pass. So it costs at most two changes, and no event.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Does a failed sift end an order, or send a stop back to rest? | No. It gets its real check when it is released. | A sift is one endpoint's word, and can differ from a check. A stop whose price has come back must also stay known as fired. |
+| Which orders would have gone? | Those that have passed, and those that are due with no verdict | Only the passed: an outage of the endpoints would release trades that the other keeper has made. All that are due: a stop-limit whose limit never held would be cancelled, and its trader left bare. |
+| Does a revision forget a pass? | No | The other keeper may have made the key's trade on its earlier terms. |
+| How is a pass tied to its suspension? | By the indexes of their log entries | By time: clocks can go back. By clearing it at the lift: that would change every order that is released. |
+| Does a lift cancel a watch's runs? | No, and it does not count them | The watch would make another at once. A run needs a fresh answer, so its resolver already knows what has traded. |
+| Does a removed watch suspend its runs? | No, it [cancels them](watches-in-the-ledger.md) | Nothing would ever resolve them again, so releasing them could only sign stale terms. |
+| Are top-ups covered? | No | What is signed may need them to finish. |
+| What stops a delayed copy of a lift? | It names the entry that set the suspension, in each shard | By name alone it would end the next suspension of that name. A delayed `add` only suspends again, so it needs no such read, and works with a shard down. |
+| Cancelling a million orders | 4,096 to an entry, with the suspension in force until the last | |
+
+These were argued on paper, and none was measured. With no suspension, a try costs one test of an empty list.
+
+**Evidence.** The simulation requires that no order gets a try between the entries that set and lift a suspension which covers it, and catches a planted violation. Its storms with a watch draw suspensions and both kinds of lift, with restores and two shards.
+The first run panicked: a sift took every order for a stop.
+
+## Limits
+
+- A pass is a sift's. It reads conditions as views and no postconditions, and nothing is sifted while a chain is paused or has no working lane.
+- A failing order is sifted every 2 s at best. If it passes only between two sifts, and the other keeper trades it then, it is released, and only its check stands before a second trade.
+- Orders are sifted alone, so the rehearsal shows both members of an `oco` set as passing, and nothing that waits `after` another.
+- `suspend list` visits every unsigned order under the leader's lock, and it and `lift` need every shard.
+- A restore brings back the backup's suspensions. The recovery leaves the chain paused.
+- The page shows only the warning. There is no report beyond each order's `would_have_gone` and the counts.
