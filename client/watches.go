@@ -39,6 +39,8 @@ type Watch struct {
 	Changed    *Change         `json:"changed,omitzero"`
 	// Removing means that it signs nothing more, and that its runs are being cancelled.
 	Removing bool `json:"removing,omitzero"`
+	// Uneven means that a change has reached only some shards.
+	Uneven bool `json:"uneven,omitzero"`
 	// ReadToBlock is the block up to which every shard has read its logs, and LagBlocks how far the slowest is behind.
 	ReadToBlock uint64 `json:"read_to_block" jsonschema_extras:"x-bigint=true"`
 	LagBlocks   uint64 `json:"lag_blocks"`
@@ -70,6 +72,8 @@ type WatchList struct {
 	Watches []Watch `json:"watches"`
 	// Position changes with each change of a watch. A change that gives it is made only while it is current.
 	Position string `json:"position"`
+	// Silent are the shards that do not answer. They may have watches that are not listed.
+	Silent []int `json:"silent,omitzero"`
 }
 
 // Subject is what a watch's events name, with what the watch has made of its resolver's last answer.

@@ -36,6 +36,7 @@ The leader asks the same pure function whether an answer would change anything, 
 | A new version at `max_runs` | It takes the place of the subject's old run, which is cancelled early. So does a thirteenth open run. | Dust would otherwise take the place of any loan that moves. After a reorg the old version just gets another run. |
 | Removing a watch | No run gets a new try from that entry on, and all are cancelled, 2,048 subjects to an entry | [Suspended](suspensions.md), they would never be resolved again. Nothing is lost: adding the watch again arms each version that has not traded. |
 | A command that is delayed, as by a paused executor | It carries the position that each shard had, and changes nothing at another | Without that, a late copy of `add` would bring back a watch that has been removed, and trade. |
+| A name that comes back with another number of words in its subjects | Refused, so the ledger keeps that number for ever | Its subjects would have new tags. An independent tester, a model, traded every version again that way. |
 | A second watch on the same contract and resolver | Refused | Its sets have another tag, so each version would trade twice. |
 
 ## Evidence

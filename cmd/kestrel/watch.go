@@ -143,9 +143,18 @@ func (c *watchChangeCommand) Run(ctx context.Context) error {
 type watchListCommand struct{ apiFlags }
 
 func (c *watchListCommand) Run(ctx context.Context) error {
-	return askAPI(ctx, &c.apiFlags, tables.Watches, func(ctx context.Context, api *client.Client) (*client.WatchList, error) {
-		return api.Watches(ctx)
+	var silent []int
+	err := askAPI(ctx, &c.apiFlags, tables.Watches, func(ctx context.Context, api *client.Client) (*client.WatchList, error) {
+		list, err := api.Watches(ctx)
+		if err == nil {
+			silent = list.Silent
+		}
+		return list, err
 	})
+	if err == nil && len(silent) > 0 {
+		return undecided("shard %d does not answer, and may have watches that are not listed", silent[0])
+	}
+	return err
 }
 
 type watchRemoveCommand struct {

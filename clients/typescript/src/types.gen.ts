@@ -1265,6 +1265,10 @@ export interface Watch {
    */
   removing?: boolean;
   /**
+   * `uneven` means that a change has reached only some shards.
+   */
+  uneven?: boolean;
+  /**
    * `readToBlock` is the block up to which every shard has read its logs, and `lagBlocks` how far the slowest is behind.
    */
   readToBlock: bigint;

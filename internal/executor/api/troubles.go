@@ -23,6 +23,14 @@ func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []c
 	}
 	troubles = append(troubles, nodesDown("signer", status.Signers, "Any signer that is up serves every lane.")...)
 	troubles = append(troubles, nodesDown("executor", status.Executors, "Lanes move to the executors that are up.")...)
+	for _, w := range status.Watches {
+		if w.Uneven {
+			troubles = append(troubles, client.Warning{
+				Kind: "watch_uneven", Urgent: true, ChainID: w.Definition.ChainID, Detail: w.Definition.Name + ": " + w.Trouble,
+				Why: "A change of a watch has reached only some shards, so the others trade, or fail to, as before.", Advice: "Run the same `kestrel watch` command again.",
+			})
+		}
+	}
 	chainHealth := map[uint64]string{}
 	for _, c := range status.Chains {
 		if health := wire.Health(strings.TrimPrefix(c.Health, partly)); c.Mode == client.Active && isMode(health) {

@@ -83,13 +83,15 @@ func (s *server) askOfWatch(shard *storeclient.Shard, name string, send func() (
 // A position has each shard's Overview.WatchesAt, with dots between them. That of a shard which did not answer is empty.
 
 func watchListOf(overviews []*wire.Overview) client.WatchList {
-	parts := make([]string, len(overviews))
+	parts, silent := make([]string, len(overviews)), []int(nil)
 	for shard, overview := range overviews {
 		if overview != nil {
 			parts[shard] = strconv.FormatUint(overview.WatchesAt, 10)
+		} else {
+			silent = append(silent, shard)
 		}
 	}
-	return client.WatchList{Watches: watchesOf(overviews), Position: strings.Join(parts, ".")}
+	return client.WatchList{Watches: watchesOf(overviews), Position: strings.Join(parts, "."), Silent: silent}
 }
 
 // watchesPosition returns the query's, with nil for each shard that it lacks.
@@ -132,8 +134,9 @@ func (s *server) changeEverywhere(x *exchange, change *wire.WatchChange) ([]*wir
 		return refusal
 	})
 	changed := cmp.Or(overviews...) != nil || slices.Contains(unsure, true)
-	if change.To == nil && changed {
-		refusals = slices.DeleteFunc(refusals, func(p *client.Problem) bool { return p != nil && p.Code == client.CodeNotFound })
+	lacksIt := func(p *client.Problem) bool { return p != nil && p.Code == client.CodeNotFound }
+	if change.To == nil && slices.ContainsFunc(refusals, func(p *client.Problem) bool { return !lacksIt(p) }) { // It is gone only if every shard says so.
+		refusals = slices.DeleteFunc(refusals, lacksIt)
 	}
 	refusal = cmp.Or(refusals...)
 	if changed {
@@ -203,6 +206,9 @@ func sendWatch(x *exchange, overviews []*wire.Overview, name string) *client.Pro
 			return nil
 		}
 	}
+	if shard := slices.Index(overviews, nil); shard >= 0 {
+		return problem(client.CodeUnavailable, "shard %d does not answer, and may have a watch named %q; the others have none", shard, excerpt(name))
+	}
 	return noSuchWatch(name)
 }
 
@@ -239,6 +245,7 @@ func addShardsPart(w *client.Watch, newest *order.Watch, overview *wire.Overview
 	}
 	i := slices.IndexFunc(overview.Watches, func(view wire.WatchView) bool { return view.Watch.Name == newest.Name })
 	if i < 0 {
+		w.Uneven = !w.Removing
 		return "it lacks this watch; add it again, or remove it again"
 	}
 	view, n := &overview.Watches[i], &w.Subjects
@@ -253,6 +260,7 @@ func addShardsPart(w *client.Watch, newest *order.Watch, overview *wire.Overview
 		w.Bad = new(subjectOf(view.Bad))
 	}
 	if w.Removing = w.Removing && view.Removing; !view.Watch.Equal(newest) {
+		w.Uneven = true
 		return "it has an earlier definition; change the watch again"
 	}
 	return view.Trouble

@@ -243,3 +243,21 @@ func TestEachShardIsGivenItsPartOfAPosition(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestNoWatchIsSaidToBeGoneWhileAShardIsDown(t *testing.T) {
+	r := watchRig(t, 8, func(int, *wire.Request) *wire.Reply { return &wire.Reply{Problem: wire.NotFound} })
+	r.stopShard[1]()
+	r.expect("POST /v1/watches/remove", `{"name":"loans"}`, http.StatusServiceUnavailable, client.CodeUnavailable)
+	r.expect("GET /v1/watches/loans", "", http.StatusServiceUnavailable, client.CodeUnavailable)
+	if list := as[client.WatchList](t, r.expect("GET /v1/watches", "", http.StatusOK, "")); !slices.Equal(list.Silent, []int{1}) {
+		t.Errorf("got %+v", list)
+	}
+}
+
+func TestAWatchThatOnlySomeShardsHaveIsATrouble(t *testing.T) {
+	watch, _ := (&server{Deps: newRig(t, 1).deps}).watchOf(new(loans()))
+	overviews := []*wire.Overview{{}, savedWatch(1, &wire.Request{Watch: &wire.WatchChange{To: watch}}).Overview}
+	if troubles := troublesOf(&client.Status{Watches: watchesOf(overviews)}, overviews); len(troubles) != 1 || troubles[0].Kind != "watch_uneven" {
+		t.Errorf("got %+v", troubles)
+	}
+}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -28,6 +29,7 @@ var (
 	errWatchExists   = errors.New("a watch of that name exists, with another definition")
 	errWatchRemoving = errors.New("a watch of that name is still being removed")
 	errWatchReshaped = errors.New("a watch cannot change its chain, or the number of words in its subjects")
+	errNameReshaped  = errors.New("a watch of that name had another number of words in its subjects, so what it traded would trade again; if that is meant, use another name")
 	errManyWatches   = errors.New("the shard has as many watches as it may")
 	errTwinWatch     = errors.New("another watch has the same contract and resolver, and would trade each version a second time")
 	errWatchesMoved  = errors.New("a watch has been changed since this request was made, so it did nothing")
@@ -38,6 +40,8 @@ type watches struct {
 	byName btree.Map[string, *Watch]
 	// changedIn is the index of the entry that last changed a definition.
 	changedIn uint64
+	// words has the number in the subjects of each name that a watch has ever had.
+	words map[string]int
 	// subjects counts those of all watches.
 	subjects int
 	// live counts the runs that are open and unmined, by their watch's name.
@@ -157,6 +161,8 @@ func (l *Ledger) BarToWatch(change *wire.WatchChange) error {
 		return other != w && !other.Removing && other.Watch.ChainID == to.ChainID && other.Watch.Contract == to.Contract && other.Watch.Resolver == to.Resolver
 	}):
 		return errTwinWatch
+	case w == nil && cmp.Or(l.watches.words[to.Name], to.SubjectWords()) != to.SubjectWords():
+		return errNameReshaped
 	case w == nil && l.watches.byName.Len() >= maxDefinitions:
 		return errManyWatches
 	case w == nil:
@@ -190,6 +196,8 @@ func (l *Ledger) changeWatch(change *wire.WatchChange) error {
 	case w == nil:
 		w = &Watch{watchRecord: watchRecord{Watch: to, Next: to.FromBlock}}
 		l.watches.byName.Set(to.Name, w)
+		l.watches.words[to.Name] = to.SubjectWords()
+		l.noteWatchRow(to.Name+wordsRow, uint64(to.SubjectWords()))
 	case to == nil:
 		w.Removing = true
 	case !to.ReadsAs(w.Watch) || w.Dropped > 0:

@@ -18,6 +18,9 @@ const tableWatches = 'n'
 // changedInRow holds watches.changedIn, which outlasts the last watch. No watch has this name.
 const changedInRow = ""
 
+// wordsRow follows a name in the row that holds its watches.words.
+const wordsRow = "#"
+
 // watchRecord is stored on disk. A field is only ever added at its end.
 type watchRecord struct {
 	Watch   *order.Watch
@@ -32,21 +35,23 @@ type watchRecord struct {
 func subjectRow(name string, s order.Subject) string { return name + "\x00" + string(s) }
 
 func (ws *watches) load(disk Disk) {
-	*ws = watches{live: map[string]int{}, unsaved: map[string]struct{}{}}
+	*ws = watches{live: map[string]int{}, words: map[string]int{}, unsaved: map[string]struct{}{}}
 	for key, value := range scanTable(disk, tableWatches) {
 		name, s, isSubject := bytes.Cut(key[1:], []byte{0})
-		if string(name) == changedInRow {
+		switch named, isWords := strings.CutSuffix(string(name), wordsRow); {
+		case named == changedInRow:
 			ws.changedIn = lastNumber(value)
-			continue
-		} else if !isSubject {
+		case isWords:
+			ws.words[named] = int(value[0])
+		case isSubject:
+			record := new(subject.Record)
+			mustDecode(value, record)
+			ws.index(ws.named(named), order.Subject(s), record)
+		default:
 			w := new(Watch)
 			mustDecode(value, &w.watchRecord)
-			ws.byName.Set(string(name), w)
-			continue
+			ws.byName.Set(named, w)
 		}
-		record := new(subject.Record)
-		mustDecode(value, record)
-		ws.index(ws.named(string(name)), order.Subject(s), record)
 	}
 }
 
@@ -57,6 +62,8 @@ func (cp *Checkpoint) takeWatches(ws *watches) {
 		switch w := ws.named(name); {
 		case row == changedInRow:
 			value = binary.BigEndian.AppendUint64(nil, ws.changedIn)
+		case strings.HasSuffix(name, wordsRow):
+			value = []byte{byte(ws.words[strings.TrimSuffix(name, wordsRow)])}
 		case w != nil && !isSubject:
 			value = encode(nil, &w.watchRecord)
 		case w != nil && w.Subject(order.Subject(s)) != nil:

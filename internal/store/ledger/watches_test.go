@@ -305,6 +305,9 @@ func TestABadChangeOfAWatchIsRefusedWithItsCause(t *testing.T) {
 		r.change(wire.WatchChange{Name: "stops", To: stops(func(w *order.Watch) { w.ChainID = 2 }), Replaces: true}, "chain")
 		r.change(wire.WatchChange{Name: "stops", To: stops(func(w *order.Watch) { w.Events = nil }), Replaces: true}, "events")
 		r.change(wire.WatchChange{Name: "twin", To: stops(func(w *order.Watch) { w.Name = "twin" })}, "second time")
+		r.change(wire.WatchChange{Name: "stops"}, "")
+		wider := stops(func(w *order.Watch) { w.Events[0].Subject = []order.LogWord{{Topic: 1}, {Topic: 2}} })
+		r.change(wire.WatchChange{Name: "stops", To: wider}, "would trade again")
 	})
 }
 
