@@ -2,6 +2,7 @@ package dst
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -237,5 +238,29 @@ func TestAStopWhoseTriggerIsLongFalseRestsAsBefore(t *testing.T) {
 		c.price = 1
 		w.run(3 * blockTime)
 		require(w.attempts(stop) > 0, "it has not fired again")
+	})
+}
+
+// Bug 608.
+func TestAMoveFiresAllItsStopsAtOnceInEntriesOfBoundedSize(t *testing.T) {
+	pacedScenario(t, publicPool, 12*time.Second, func(w *world, c *modelChain) {
+		c.price = -1
+		w.await("a low price", func() bool { return c.head.market.price < 0 })
+		var stops []*order.Spec
+		for range 13 {
+			stops = append(stops, w.gappedStops(c, 1000)...)
+		}
+		w.run(2 * time.Second)
+		c.price = 0
+		w.await("the move", func() bool { return c.head.market.price == 0 })
+		w.run(500 * time.Millisecond)
+		firedAt := map[order.Time]int{}
+		for _, stop := range stops {
+			versions := w.checker.record(stop.Key).versions
+			require(len(versions) > 1, "%s has not fired", stop.Key)
+			firedAt[versions[1].DueAt]++
+		}
+		most := slices.Max(slices.Collect(maps.Values(firedAt)))
+		require(most <= 12_000, "one entry has fired %d stops", most)
 	})
 }

@@ -49,6 +49,7 @@ type following struct {
 	// see all that the chain shows of a lost history, and know which lanes had started before it.
 	deferred bool
 	book     book
+	firing   firing
 	sifting  sifting
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
 	// replaced, never changed.
@@ -130,6 +131,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 				l.creditTopUps(c, seen)
 				c.matched = c.matched || seen.Compared && !ruled.Compared && !answer.Stopped && seen.At == c.state.Cursor
 				l.observed(c, s, *answer)
+				l.fireRest(c, ruled)
 			}
 		})
 	}

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// firingsPerBlock bounds a command's time. Orders beyond it fire on the next reading.
-	firingsPerBlock = 25_000
+	// firingsPerOp bounds a command's time, far below that for which a leader resigns. A leader proposes the readings again for the rest.
+	// Before version 8 the bound is firingsPerBlock.
+	firingsPerOp, firingsPerBlock = 6000, 25_000
 	// maxWatches and maxWatchBytes bound a chain's distinct trigger calls. They leave room for 100,000 beside what is kept in reserve.
 	maxWatches    = 120_000
 	maxWatchBytes = 24 << 20
@@ -43,6 +44,8 @@ type triggers struct {
 	// early has the resting orders whose MinBlock is past armedTo. Both may differ between replicas.
 	early   *btree.BTreeG[earlyOrder]
 	armedTo uint64
+	// overflowed is for TakeOverflow, and may differ too.
+	overflowed bool
 }
 
 type watch struct {
@@ -193,6 +196,10 @@ func (w *watch) passed(reading *wire.Reading, visit func(order.ID) bool) {
 // fire queues the orders whose triggers are true at a block.
 func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 	c.triggers.arm(block)
+	most := firingsPerOp
+	if l.version < BlocksFrom {
+		most = firingsPerBlock
+	}
 	var fired []*order.Order
 	for i := range readings {
 		w := c.triggers.watches[readings[i].Probe]
@@ -201,15 +208,23 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 		}
 		w.passed(&readings[i], func(id order.ID) bool {
 			o := l.order(id)
-			if len(fired) < firingsPerBlock && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) {
+			if len(fired) < most && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) {
 				fired = append(fired, o)
 			}
-			return len(fired) < firingsPerBlock
+			return len(fired) < most
 		})
 	}
+	c.triggers.overflowed = len(fired) == most
 	for _, o := range fired {
 		l.update(o, func(o *order.Order) { o.State, o.MinBlock = order.Queued, block })
 	}
+}
+
+// TakeOverflow reports, once, whether a chain's last readings may have left orders unfired. It changes the effect of no entry.
+func (l *Ledger) TakeOverflow(chainID uint64) (overflowed bool) {
+	t := &l.chains[chainID].triggers
+	overflowed, t.overflowed = t.overflowed, false
+	return overflowed
 }
 
 // restsAfter reports whether an order's last check still keeps it from firing at a block.
