@@ -12,7 +12,7 @@ An endpoint is tested with a *probe*: a carrier whose one member asks for all th
 | A probe in every request | One more call on each endpoint, where a lone member with a `gas_limit` takes one. |
 | A probe only after a member was not reached | It costs nothing until then, but takes a second round trip, which a distant endpoint may never finish within `max_check_age`. Resting stops would find the lack only as they fired. |
 | The probe as each carrier's first member | No call at all, but it takes gas from the run that it tests, and shifts every member's place. |
-| A probe in the same request, at most every 10 s while it passes | Chosen. The others were weighed, and not built. |
+| A probe in the same request, at most every 10 s while it passes (now [55 s](second-guard.md#calls)) | Chosen. The others were weighed, and not built. |
 
 A pass may be stale, or come from another node behind a balancer. That is safe, since the guard never gives a call less than its limit. A run that was cut short shows only `not_reached`, which signs nothing and fails nothing. One place had not allowed for that: a member's run alone counted even if it had not been reached, and so could lower its limit. It now gives no verdict.
 
@@ -35,7 +35,7 @@ A delegate can appear, or change its mind, within that minute. So a carrier with
 
 ## Costs
 
-- Two more calls a minute for each lane, and one every 10 s for each endpoint of an executor that checks carriers.
+- Two more calls a minute for each lane.
 - Guarded orders that traded behind a cap now wait, those with a small `gas_limit` too. So do those of a cluster whose every key refuses refunds, even without a value. `kestrel doctor` fails on both before an upgrade.
 
 ## A wrong guess

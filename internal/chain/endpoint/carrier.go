@@ -9,9 +9,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 )
 
-// gasProofLasts is how long an endpoint that has given a simulation enough gas is not tested again. If its cap falls meanwhile,
-// the guard only leaves members unreached, which counts against none.
-const gasProofLasts = 10 * time.Second
+// gasProofLasts is how long an endpoint that has given a simulation enough gas is not tested again. That is a little less than
+// the time between a lane's own tests. If its cap falls meanwhile, the guard only leaves members unreached, which counts against none.
+const gasProofLasts = 55 * time.Second
 
 // gasTest is whether an endpoint has given a simulation so much gas.
 type gasTest struct {
@@ -27,6 +27,9 @@ func (e *Endpoint) NoteGas(gas uint64, given bool, now time.Time) { e.gas = gasT
 func (e *Endpoint) GivesGas(gas uint64, now time.Time) bool {
 	return e.gas.passed && gas <= e.gas.gas && now.Sub(e.gas.at) < gasProofLasts
 }
+
+// DoubtGas has the endpoint's cap tested with the next carrier, since one has left members unreached.
+func (e *Endpoint) DoubtGas() { e.gas.gas = 0 }
 
 // lacksGas reports whether the last test has failed. A lane makes one each minute for as long as its chain has a guard.
 func (l *lacks) lacksGas(now time.Time) bool {

@@ -14,12 +14,19 @@ import (
 // gives that much. A node may cut a call's gas to its own cap in silence. If that is too low, it gives no carrier an answer.
 func (c *Client) queryWithGasTest(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
 	first := slices.IndexFunc(queries, func(q *chain.Query) bool { return q.NeedsCap != 0 })
-	proven := first < 0
-	if !proven {
-		c.locked(func(now time.Time) { proven = e.GivesGas(queries[first].NeedsCap, now) })
-	}
-	if proven {
+	if first < 0 {
 		return c.queryAtAnyPrice(ctx, e, at, queries, canaries)
+	}
+	var proven bool
+	c.locked(func(now time.Time) { proven = e.GivesGas(queries[first].NeedsCap, now) })
+	if proven {
+		answers, err := c.queryAtAnyPrice(ctx, e, at, queries, canaries)
+		for i, q := range queries {
+			if q.Carrier && leavesUnreached(answers[i].Data) {
+				c.locked(func(time.Time) { e.DoubtGas() })
+			}
+		}
+		return answers, err
 	}
 	probe := probeFor(queries[first], queries[first].NeedsCap)
 	answers, err := c.queryAtAnyPrice(ctx, e, at, append(slices.Clip(queries), probe), canaries)
@@ -39,6 +46,11 @@ func (c *Client) queryWithGasTest(ctx context.Context, e *remote, at order.Block
 		err = nil // It was the probe's alone.
 	}
 	return answers, err
+}
+
+func leavesUnreached(records []byte) bool {
+	reports, _ := contracts.ReportsOfCall(records) // What is malformed has none.
+	return len(reports) > 0 && reports[len(reports)-1].Outcome == contracts.NotReached
 }
 
 // probeFor returns a probe of so much gas, with a query's keeper and guard.

@@ -3,6 +3,7 @@ package ethrpc
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
@@ -41,5 +42,22 @@ func TestANodeWhoseCapIsUnderAWholeCarriersGasAnswersForNone(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestACapThatFallsIsFoundByTheCarrierAfterOneThatItHasCutShort(t *testing.T) {
+	guard, keeper := common.Address{0x9d}, common.Address{0xee}
+	node := gethtest.Start(t, gethtest.Options{GasCap: 10_000_000, Contracts: types.GenesisAlloc{
+		guard: {Code: contracts.Second.GuardCode(), Storage: map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}}},
+	}})
+	client := start(t, profileOf(gethtest.ChainID), node.URL)
+	at := client.headAt(t, 0).BlockRef
+	client.locked(func(now time.Time) { client.remotes[0].NoteGas(params.MaxTxGas, true, now) })
+	hungry := probeFor(&chain.Query{From: keeper, Call: order.Call{To: guard, Data: contracts.Second.Probe(contracts.LeastProbeGas)}}, params.MaxTxGas)
+	hungry.NeedsCap = params.MaxTxGas
+	for _, want := range []chain.Limit{0, chain.LowCap} {
+		if got := client.Read(t.Context(), at, []chain.Query{*hungry})[0]; got.Limit != want {
+			t.Errorf("the answer is %+v, want the limit %d", got, want)
+		}
 	}
 }
