@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -20,10 +21,24 @@ type blockTimer struct {
 	alike int
 	// seen, unless zero, takes the place of the configured block time.
 	seen time.Duration
+	// So many blocks have had the newest timestamp, which is second, and the one before.
+	second                   uint64
+	thisSecond, secondBefore int
+}
+
+// hurries reports whether a second has just had more blocks than the block time allows. Nitro closes a full one early, and then
+// makes twice as many. That is over long before a span would show it. See journal/second-guard.md.
+func (b *blockTimer) hurries() bool {
+	usual := cmp.Or(b.seen, b.configured.BlockTime)
+	return usual < time.Second && time.Duration(max(b.thisSecond, b.secondBefore)-1)*usual >= time.Second
 }
 
 // see takes the next block, and returns the profile to go by.
 func (b *blockTimer) see(load *wire.Load) *chain.Profile {
+	if load.Time != b.second {
+		b.second, b.thisSecond, b.secondBefore = load.Time, 0, b.thisSecond
+	}
+	b.thisSecond++
 	if b.block == 0 || load.Block < b.block || load.Time < b.time {
 		b.block, b.time = load.Block, load.Time
 	}

@@ -39,3 +39,20 @@ func TestAHaltOrABurstOfBlocksIsNoNewBlockTime(t *testing.T) {
 		}
 	}
 }
+
+func TestTwiceAsMuchIsSignedAheadWhileBlocksComeEarly(t *testing.T) {
+	signedAhead := func(paces ...time.Duration) int {
+		r := newRig(16)
+		r.profile.BlockTime = 250 * time.Millisecond
+		for _, pace := range paces {
+			r.blocksEvery(pace, 2*time.Second)
+		}
+		r.flood("flood", 4000, order.Spec{GasLimit: 1_000_000})
+		return len(r.sign())
+	}
+	const usual, early = 250 * time.Millisecond, 125 * time.Millisecond
+	calm := signedAhead(usual)
+	if during, after := signedAhead(usual, early), signedAhead(early, usual); during < calm*3/2 || after != calm {
+		t.Errorf("it signs %d orders ahead, %d while blocks come early, and then %d", calm, during, after)
+	}
+}

@@ -108,6 +108,14 @@ func (c *Chain) depth(perBlock float64) float64 {
 	return c.meter.share * perBlock * (1 + float64(beyond)/float64(max(c.profile.BlockTime, time.Millisecond)))
 }
 
+// quickDepth is depth, or twice that while full blocks come early. As much time must then be covered at twice the rate.
+func (c *Chain) quickDepth(perBlock float64) float64 {
+	if c.timer.hurries() {
+		return 2 * c.depth(perBlock)
+	}
+	return c.depth(perBlock)
+}
+
 // admits reports whether the budget lets a priority have another order, if it may go over by loan.
 func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 	if c.OnlyUrgent && p != order.Urgent || !c.takesInTime(p, u) {
@@ -119,7 +127,7 @@ func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 	budget, limit := c.market.budget(p), c.market.Limit
 	switch {
 	case p == order.Urgent: // Half of this is theirs, however much the rest have turned out to need.
-		return min(u.gas, u.urgentGas+c.depth(limit)) < 2*c.depth(limit)
+		return min(u.gas, u.urgentGas+c.quickDepth(limit)) < 2*c.quickDepth(limit)
 	case c.market.underCeiling(p, c.meter.share, c.shards) <= u.gas-u.urgentGas:
 		return false
 	case budget < limit && c.meter.allowance[p] <= -loan && (c.profile.EmptyBlocks || u.gas > 0):
@@ -128,7 +136,7 @@ func (c *Chain) admits(p order.Priority, u usage, loan float64) bool {
 		budget = limit
 	}
 	// Urgent orders that wait for a better lane have the first claim on the depth.
-	return u.gas+float64(c.lines[order.Urgent].ready)*c.functions.typical() < c.depth(budget)+loan
+	return u.gas+float64(c.lines[order.Urgent].ready)*c.functions.typical() < c.quickDepth(budget)+loan
 }
 
 // exception returns an order that goes although the budget is spent, or nil, and whether it is charged to the next block's.
@@ -141,7 +149,7 @@ func (c *Chain) exception(u usage) (t *Ticket, charged bool) {
 	if t := c.lines[order.Normal].newcomer(); t != nil && c.admits(order.Normal, u, loan) {
 		return t, true
 	}
-	if first, ok := c.deadlines.Min(); ok && first.at <= c.meter.pressedUntil && u.gas < c.depth(c.market.Limit) && c.takesInTime(order.Normal, u) {
+	if first, ok := c.deadlines.Min(); ok && first.at <= c.meter.pressedUntil && u.gas < c.quickDepth(c.market.Limit) && c.takesInTime(order.Normal, u) {
 		return first.ticket, false
 	}
 	return nil, false
