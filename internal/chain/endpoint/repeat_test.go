@@ -1,6 +1,10 @@
 package endpoint
 
-import "testing"
+import (
+	"bytes"
+	"testing"
+	"time"
+)
 
 func TestASlowAnswerToACheckIsAskedForAgain(t *testing.T) {
 	for _, stalls := range [][]int{{1, 0}, {0, 1}, {1, 1}, {1}} {
@@ -27,18 +31,42 @@ func TestALargeCarrierIsNotRepeatedAtProvidersThatAreOnlyBusyAndStillOutlastsOne
 	carrier.Carrier, carrier.Call.Data = true, make([]byte, largeCarrier)
 	r.nextBlock()
 	r.pass(90 * ms)
-	r.nodes[0].trip, r.nodes[1].trip = 200*ms, 200*ms
-	a, _ := r.read(Check, carrier)
-	if r.pass(250 * ms); !a.Agreed || asked != 2 {
-		t.Errorf("it gives %+v, and was run %d times", a, asked)
-	}
-	r.nodes[0].trip, r.nodes[1].trip = 30*ms, 70*ms
-	for stalled := range 2 {
+	for stalled := range 3 {
 		r.nextBlock()
 		r.pass(90 * ms)
 		r.nodes[stalled].stalls = 1
 		if a, took := r.read(Check, carrier); !a.Agreed || took > maxAge*3/4 {
 			t.Errorf("with endpoint %d stalled, %+v took %s", stalled, a, took)
+		}
+		r.nodes[stalled].stalls = 0
+		r.pass(time.Second)
+	}
+	for range 4 {
+		r.nextBlock()
+		r.pass(90 * ms)
+		asked, r.nodes[0].trip, r.nodes[1].trip, r.nodes[2].trip = 0, 300*ms, 300*ms, 300*ms
+		a, _ := r.read(Check, carrier)
+		if r.pass(350 * ms); !a.Agreed || asked != 2 {
+			t.Errorf("it gives %+v, and was run %d times", a.Agreed, asked)
+		}
+		r.nodes[0].trip, r.nodes[1].trip, r.nodes[2].trip = 30*ms, 70*ms, 80*ms
+	}
+}
+
+func TestLargeCarriersAreSpreadOverProvidersButStayWithNodesThatAreNear(t *testing.T) {
+	for second, spreads := range map[time.Duration]bool{70 * ms: true, 40 * ms: false} {
+		var third int
+		r := newRig(t, &node{trip: 30 * ms}, &node{trip: second}, &node{trip: 150 * ms, price: func(uint64) byte { third++; return 1 }})
+		const checks = 30
+		for i := range byte(checks) {
+			carrier := probe
+			carrier.Carrier, carrier.Call.Data = true, bytes.Repeat([]byte{i}, largeCarrier)
+			r.nextBlock()
+			r.pass(160 * ms)
+			r.read(Check, carrier)
+		}
+		if spreads && (third < checks/2 || third == checks) || !spreads && third > 0 {
+			t.Errorf("with the second %s away, the third has made %d of %d checks", second, third, checks)
 		}
 	}
 }

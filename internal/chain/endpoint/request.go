@@ -13,6 +13,8 @@ const (
 	sampleGap = 250 * time.Millisecond
 	// An endpoint that lacks a block that it should have is asked again after retryGap, which doubles maxRetries times.
 	retryGap, maxRetries = 25 * time.Millisecond, 5
+	// An endpoint is overdue with a heavy request once it has taken promptTimes as long as another.
+	promptTimes = 3
 	// repeatGap is when what needs two is asked again. One lost request must not make an endpoint Silent.
 	repeatGap = 3 * time.Second
 )
@@ -79,9 +81,10 @@ type Request struct {
 	// spared are asked only once the others have failed, disagreed or taken sparedFor.
 	spared    panel
 	sparedFor time.Duration
-	// heavy means that it is slow for its own gas, or for that of others like it at the same providers. A repeat would only lengthen
-	// their queues, so it has none, and no hedge while an endpoint is spared. See journal/second-guard.md.
-	heavy bool
+	// heavy means that it is slow for its own gas, or for that of others like it at the same providers. More tries would only lengthen
+	// their queues. So it has no repeat, and turns to another endpoint only after sparedFor, and if one has answered by then, which
+	// sets prompt. See journal/second-guard.md.
+	heavy, prompt bool
 	// inTurn, if set, leads. Such a request is large and in no hurry, so it is not hedged, and its time says nothing of an endpoint.
 	inTurn *Endpoint
 	// until, unless zero, is when it is done, whatever is missing.
@@ -289,12 +292,18 @@ func (r *Request) lead(now time.Time) {
 
 // holdsBack reports whether a heavy request must not be hedged yet.
 func (r *Request) holdsBack(now time.Time) bool {
-	until := r.began.Add(r.sparedFor)
-	if !r.heavy || r.spared == nil || !now.Before(until) {
+	if !r.heavy {
 		return false
 	}
-	r.wakeAt(until, now)
-	return true
+	r.wakeAt(r.sparedUntil(), now)
+	return now.Before(r.sparedUntil())
+}
+
+func (r *Request) sparedUntil() time.Time {
+	if r.heavy && !r.prompt {
+		return r.began.Add(repeatGap)
+	}
+	return r.began.Add(r.sparedFor)
 }
 
 // second asks the endpoints that are waited for, and the others now and then, so that they can show themselves mended.
@@ -338,7 +347,7 @@ func (r *Request) asked(e *Endpoint, leads bool) (last *Try, count int) {
 // turn returns how long the request must wait for e's budget.
 func (r *Request) turn(e *Endpoint, now time.Time) time.Duration {
 	if slices.Contains(r.spared, e) {
-		return max(r.began.Add(r.sparedFor).Sub(now), e.Budget.Rest(now))
+		return max(r.sparedUntil().Sub(now), e.Budget.Rest(now))
 	}
 	return e.Budget.Rest(now)
 }
@@ -449,7 +458,10 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 		e.answered, e.overtaken = now, false
 	}
 	if result != Answered {
-		r.spared = nil
+		r.spared, r.heavy = nil, false
+	}
+	if took := now.Sub(r.began); r.heavy && !r.prompt && took <= r.sparedFor {
+		r.prompt, r.sparedFor = true, min(r.sparedFor, promptTimes*took+near)
 	}
 	if r.onEnd != nil {
 		r.onEnd(t)

@@ -186,17 +186,20 @@ func (p *Part) spare(now time.Time) {
 	if !p.isLarge() && !p.set.checks.busy(now) && !p.set.isShort(now) {
 		return
 	}
+	slowest := p.limit / 2
+	if p.heavy = p.hasLargeCarrier() && len(p.set.all.those((*Endpoint).counts)) > 2; p.heavy {
+		slowest = p.limit
+	}
 	ready := p.set.all.those(func(e *Endpoint) bool {
 		hasBlock := p.has(e) || p.set.mayHaveUnshown(e, p.block, now)
-		return e.counts() && e.State(Queries, now) == Sound && hasBlock && !e.tooSlow(p.limit/2) && e.Budget.Rest(now) == 0
+		return e.counts() && e.State(Queries, now) == Sound && hasBlock && !e.tooSlow(slowest) && e.Budget.Rest(now) == 0
 	})
-	if len(ready) < 2 {
-		return
+	if len(ready) >= 2 {
+		slices.SortStableFunc(ready, func(a, b *Endpoint) int { return richerFirst(a, b, now) })
+		chosen := p.choose(ready, now)
+		p.leaveTo(chosen, min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3))
 	}
-	slices.SortStableFunc(ready, func(a, b *Endpoint) int { return richerFirst(a, b, now) })
-	chosen := ready[:2]
-	p.leaveTo(chosen, min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3))
-	if p.heavy = p.hasLargeCarrier() && len(p.spared) > 0 && max(chosen[0].roundTrip(), chosen[1].roundTrip()) > near; p.heavy {
+	if p.heavy {
 		p.sparedFor = p.limit * 2 / 3
 	}
 }
@@ -218,8 +221,10 @@ func (p *Part) leaveTo(chosen panel, patience time.Duration) {
 func (p *Part) isLarge() bool { return p.units >= largeCheck || p.hasLargeCarrier() }
 
 func (p *Part) hasLargeCarrier() bool {
-	return slices.ContainsFunc(p.reading.queries, func(q chain.Query) bool { return q.Carrier && len(q.Call.Data) >= largeCarrier })
+	return slices.ContainsFunc(p.reading.queries, isLargeCarrier)
 }
+
+func isLargeCarrier(q chain.Query) bool { return q.Carrier && len(q.Call.Data) >= largeCarrier }
 
 // isShort reports whether some endpoint's quota holds checks back.
 func (s *Set) isShort(now time.Time) bool {

@@ -1,0 +1,29 @@
+package endpoint
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
+)
+
+// A provider runs only so much gas in a second. Where credit does not tell them apart, every executor would give its large carriers
+// to the same two, and leave the others idle. So each carrier's bytes choose. See journal/second-guard.md.
+
+// choose returns two of some endpoints, which are in the order of richerFirst. Two that are near are the exchange's own, and keep all.
+func (p *Part) choose(ready panel, now time.Time) panel {
+	large := slices.IndexFunc(p.reading.queries, isLargeCarrier)
+	if large < 0 || max(ready[0].roundTrip(), ready[1].roundTrip()) <= near {
+		return ready[:2]
+	}
+	alike := ready.those(func(e *Endpoint) bool {
+		return e.Budget.Credit(quota.Check, now) == ready[0].Budget.Credit(quota.Check, now) && !e.tooSlow(p.limit*2/3)
+	})
+	if len(alike) <= 2 {
+		return ready[:2]
+	}
+	first := int(xxhash.Sum64(p.reading.queries[large].Call.Data) % uint64(len(alike)))
+	return panel{alike[first], alike[(first+1)%len(alike)]}
+}
