@@ -207,13 +207,14 @@ linters:
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the public client stands alone }
         judges:
-          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "**/internal/lab/soak/{judge,chains,members,record}.go", "**/internal/lab/perps/**", "**/internal/lab/carried/**", "**/internal/lab/market/**", "**/internal/lab/ideal/**", "!$test"]
+          files: ["**/internal/lab/simchain/**", "**/internal/lab/audit/**", "**/internal/lab/soak/{judge,chains,members,record,watches}.go", "**/internal/lab/stops/**", "**/internal/lab/perps/**", "**/internal/lab/carried/**", "**/internal/lab/market/**", "**/internal/lab/ideal/**", "!$test"]
           list-mode: lax
           deny:
             - { pkg: github.com/kestrel-perps/kestrel/internal, desc: the simulator and the audit share no logic with what they judge }
           allow:
             - github.com/kestrel-perps/kestrel/internal/node/ops
             - github.com/kestrel-perps/kestrel/internal/lab/perps
+            - github.com/kestrel-perps/kestrel/internal/lab/stops
             - github.com/kestrel-perps/kestrel/internal/lab/carried
             - github.com/kestrel-perps/kestrel/internal/lab/market
             - github.com/kestrel-perps/kestrel/internal/lab/simchain

@@ -19,15 +19,20 @@ func (c *Cluster) WatchStops(ctx context.Context) error {
 		return err
 	}
 	defer api.Close()
-	_, err = api.AddWatch(ctx, client.WatchDefinition{
-		Name: StopsWatch, ChainID: info.Chains[0].ChainID, Contract: stops.Venue, Resolver: stops.Resolver, Subject: []string{"id"},
-		Events: []string{
-			"Placed(uint256 indexed id, address indexed trader)", "Updated(uint256 indexed id)", "Cancelled(uint256 indexed id)",
-			"Executed(uint256 indexed id, int256 size, uint256 price)",
-		},
-	})
+	_, err = api.AddWatch(ctx, StopsDefinition(info.Chains[0].ChainID))
 	if errors.Is(err, client.ErrConflict) {
 		return nil
 	}
 	return err
+}
+
+// StopsDefinition returns a watch of that venue on a chain.
+func StopsDefinition(chainID uint64) client.WatchDefinition {
+	return client.WatchDefinition{
+		Name: StopsWatch, ChainID: chainID, Contract: stops.Venue, Resolver: stops.Resolver, Subject: []string{"id"},
+		Events: []string{
+			"Placed(uint256 indexed id, address indexed trader)", "Updated(uint256 indexed id)", "Cancelled(uint256 indexed id)",
+			"Executed(uint256 indexed id, int256 size, uint256 price)",
+		},
+	}
 }

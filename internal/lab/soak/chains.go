@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
+	"github.com/kestrel-perps/kestrel/internal/lab/stops"
 )
 
 const (
@@ -43,6 +44,8 @@ type tx struct {
 	unsent bool
 	// price is the one that was appended.
 	price uint64
+	// stop, unless zero, is the one that it executes on the venue that keeps those on chain.
+	stop uint64
 	// members are a carrier's, and seat is set in each of those.
 	members []*tx
 	seat    *seat
@@ -55,6 +58,7 @@ type block struct {
 	timestamp      uint64
 	fired, gateLow bool
 	mined          []receipt
+	venue          []venueCall
 }
 
 type receipt struct {
@@ -70,6 +74,9 @@ type receipt struct {
 
 func (b *block) add(t *tx, succeeded bool, gas uint64) {
 	b.mined = append(b.mined, receipt{t, b, succeeded, gas, len(b.mined), b.fired, b.gateLow})
+	if t.stop != 0 {
+		b.venue = append(b.venue, venueCall{by: t, succeeded: succeeded})
+	}
 }
 
 // chainLog is what the judge needs of a chain's own logs.
@@ -135,7 +142,13 @@ func (c *chainLog) addArrival(a *history.Arrival) error {
 
 // recognize finds the order that a call names, if it is one of the run's.
 func (c *chainLog) recognize(t *tx, to common.Address, value common.Hash, data []byte) {
-	if n := argument(data, 4) - firstLimit; argument(data, 2) == traded && n < uint64(len(c.orders)) {
+	if to == stops.Venue {
+		t.stop = argument(data, 0)
+		return
+	}
+	size := int64(argument(data, 3))
+	names := map[uint64]uint64{traded: argument(data, 4), wave: uint64(size), gate: uint64(-size)}
+	if n := names[argument(data, 2)] - firstLimit; n < uint64(len(c.orders)) {
 		o := c.orders[n]
 		appended, begins := bytes.CutPrefix(data, o.call())
 		if update, ok := perps.DecodeUpdate(appended); ok && o.Kind == pulled && bytes.Equal(appended, update.Signed()) {
@@ -168,6 +181,8 @@ func (c *chainLog) addBlock(h *history.Block) error {
 		} else if t := c.txs[shortHash(mined.Hash)]; t != nil {
 			b.add(t, mined.Succeeded, mined.GasUsed)
 			b.addMembers(t, mined)
+		} else {
+			b.addTrader(mined)
 		}
 	}
 	if b.Number == uint64(len(c.reached)) {

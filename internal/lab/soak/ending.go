@@ -66,6 +66,7 @@ func (r *run) awaitEnds() {
 	calm, excused := time.Now(), r.excuses(r.ctx, eth)
 	r.awaitRest(func() bool { return time.Since(calm) > endLimit })
 	r.readLast(func(o *Order) bool { return o.ChainID != fullChain })
+	r.awaitStops(calm.Add(endLimit))
 	// No backlog takes longer to drain than it took to build.
 	r.awaitRest(func() bool { return time.Since(calm) > endLimit+min(excused(), r.Duration) })
 	r.logf("waited %s, of which the full chain excuses %s", time.Since(calm).Round(time.Second), excused().Round(time.Second))

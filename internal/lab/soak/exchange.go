@@ -127,7 +127,9 @@ func (r *run) noteOrder(shown *client.Order) {
 		return
 	}
 	for i, try := range shown.Tries {
-		r.noteEvent(&client.Event{Key: shown.Key, State: client.Queued, Reason: try.Failure.Reason, Tries: uint64(i + 1)})
+		end := endOf(0, &client.Event{State: client.Queued, Reason: try.Failure.Reason, Tries: uint64(i + 1)})
+		end.Carried = try.Carrier != nil
+		r.noteEnd(shown.Key, end)
 	}
 	event := client.Event{Key: shown.Key, State: shown.State, Successor: shown.Successor, OutOfTurn: shown.OutOfTurn, Tries: uint64(len(shown.Tries))}
 	if shown.Failure != nil {
@@ -137,8 +139,16 @@ func (r *run) noteOrder(shown *client.Order) {
 }
 
 func (r *run) noteEvent(e *client.Event) {
-	if n, try, ours := parseKey(e.Key); ours && (e.State.Ended() || e.Reason != "") {
-		r.locked(func() { r.record.Orders[n].noteEnd(endOf(try, e)) })
+	if e.State.Ended() || e.Reason != "" {
+		r.noteEnd(e.Key, endOf(0, e))
+	}
+}
+
+// noteEnd takes an end whose Try does not yet count the key's predecessors.
+func (r *run) noteEnd(key string, end End) {
+	if n, successors, ours := parseKey(key); ours {
+		end.Try += successors
+		r.locked(func() { r.record.Orders[n].noteEnd(end) })
 	}
 }
 

@@ -95,7 +95,9 @@ type court struct {
 	voided map[slot]bool
 	// gateLows holds the times at which a head had a low gate.
 	gateLows []Span
-	tickets  map[carried.Ticket]*Order
+	// waveHighs holds the same for a wave that was not low.
+	waveHighs []Span
+	tickets   map[carried.Ticket]*Order
 }
 
 func judge(record *Record, logs []*chainLog) *verdict {
@@ -125,6 +127,7 @@ func judge(record *Record, logs []*chainLog) *verdict {
 		}
 		c.judgeUrgent()
 		c.judgeWaits()
+		c.judgeWatch()
 		c.judgeCeiling()
 	}
 	return v
@@ -194,8 +197,12 @@ func (c *court) owed(from int64, last *block) (owed time.Duration) {
 
 func (c *court) judgeBlocks() {
 	for _, b := range c.blocks {
+		current := Span{b.Time, cmp.Or(b.replaced, math.MaxInt64/2) + int64(c.MaxHeadAge)}
 		if b.gateLow {
-			c.gateLows = append(c.gateLows, Span{b.Time, cmp.Or(b.replaced, math.MaxInt64/2) + int64(c.MaxHeadAge)})
+			c.gateLows = append(c.gateLows, current)
+		}
+		if !b.fired {
+			c.waveHighs = append(c.waveHighs, current)
 		}
 		for _, r := range b.mined {
 			if r.succeeded && r.tx.order != notOurs {
@@ -293,7 +300,8 @@ func (c *court) judgeOrder(o *Order) {
 	case c.owesWebhook(o):
 		c.fails(o, "no_webhook", "its end was heard at %s", clock(end.Seen))
 	}
-	for name, is := range map[string]bool{"ran after another": o.follows(), "ran with a price": o.Kind == pulled, "ran, by webhook": o.Hooked} {
+	for name, is := range map[string]bool{"ran after another": o.follows(), "ran with a price": o.Kind == pulled, "ran, by webhook": o.Hooked,
+		"ran on an enforced condition": o.Kind == enforced, "ran once unblocked": o.Kind == blocked} {
 		if is && c.ran(o.N) {
 			c.counts[name]++
 		}
@@ -318,7 +326,7 @@ func (c *court) judgeOrder(o *Order) {
 func (c *court) judgeSignature(o *Order, t *tx) {
 	window, at := o.window(), c.signedAt(t)
 	a, journaled := c.Journal[t.hash]
-	if t.seat != nil && at > c.signed[t.slot] { // A carrier's bump needs no check, since the guard makes one.
+	if t.seat != nil && at > c.signed[t.slot] && o.Kind != enforced { // A carrier's bump needs no check of what the guard checks.
 		return
 	}
 	if min(at, t.arrived) < window.From-int64(clockSlack) || journaled && window.To != 0 && at > window.To+int64(clockSlack) {
@@ -345,6 +353,8 @@ func (c *court) judgeSignature(o *Order, t *tx) {
 		c.fails(o, "stale_price", "it was signed at %s, with a price of %s", clock(at), clock(c.served(t)))
 	case o.isGated() && b.gateLow:
 		c.fails(o, "false_check", "its precondition was false in block %d, and it was signed at %s", b.Number, clock(at))
+	case o.isRefused(b.fired, b.gateLow):
+		c.fails(o, "false_check", "its call reverted in block %d, and it was signed at %s", b.Number, clock(at))
 	case o.isStop() && !b.fired && (a.Kind == "original" || at-c.signed[t.slot] > int64(firedFor+time.Second)):
 		c.fails(o, "false_check", "its trigger was false in block %d, and its %s was signed at %s", b.Number, a.Kind, clock(at))
 	}
@@ -404,7 +414,8 @@ func (o *Order) noopsBefore(e End) int {
 
 // failedInPassing reports whether an end's reason can only be that of a no-op, and is no cause of the order's own. A stop fails no check unsigned.
 func (o *Order) failedInPassing(e End) bool {
-	return e.Reason == "unincludable" || e.Reason == "delayed" || e.Reason == "policy" || e.Reason == "fenced" || o.isStop() && e.Reason == "precondition_failed"
+	return e.Reason == "unincludable" || e.Reason == "delayed" || e.Reason == "policy" || e.Reason == "fenced" || o.isStop() && e.Reason == "precondition_failed" ||
+		o.Kind == blocked && e.Reason == "simulation_reverted"
 }
 
 // overlappingTries reports whether one of an order's nonces was signed before a final block had made an earlier one void, though no ticket kept them apart.
@@ -423,8 +434,7 @@ func (c *court) overlappingTries(s story) bool {
 
 // finalBy reports whether a block that was final at a time had used a slot.
 func (c *court) finalBy(used slot, at int64) bool {
-	usedIn, _ := slices.BinarySearchFunc(c.canonical, c.used[used], func(b *block, at int64) int { return cmp.Compare(b.Time, at) })
-	final := uint64(usedIn) + c.FinalityDepth
+	final := uint64(c.firstAfter(c.used[used])) + c.FinalityDepth
 	return c.used[used] != 0 && final < uint64(len(c.canonical)) && c.reached[final] <= at
 }
 
@@ -460,13 +470,17 @@ func (c *court) isTrue(o *Order, e End) bool {
 	case "superseded":
 		return o.Kind == paired && c.ran(o.N^1)
 	case "simulation_reverted":
-		return o.Kind == unsound || o.Kind == pulled && !o.Modern && slices.ContainsFunc(s.calls, c.outlivedPrice)
+		refused := o.Kind == enforced || o.Kind == blocked && len(s.calls) > 0 // A stop fails no check unsigned.
+		return refused && c.lapsed(o, o.Born, e.Seen) || o.Kind == unsound || o.Kind == pulled && !o.Modern && slices.ContainsFunc(s.calls, c.outlivedPrice)
 	case "reverted":
+		if len(s.mined) > 0 && o.isRefused(s.mined[0].fired, s.mined[0].gateLow) {
+			return true
+		}
 		return o.Kind == pulled && len(s.mined) > 0 && s.mined[0].block.Time-c.served(s.mined[0].tx) > int64(oldPrice)
 	case "dependency_failed":
 		return o.follows() && !c.ran(o.N^1) && lastEnd(c.Orders[o.N^1].Ends) != nil
 	case "precondition_failed":
-		return o.Kind == untrue || c.lapsed(o, o.Born, e.Seen)
+		return o.Kind == untrue || o.isGated() && c.lapsed(o, o.Born, e.Seen)
 	case "unincludable", "delayed":
 		if e.Reason == "delayed" && o.Kind == pulled && slices.ContainsFunc(s.calls, c.outlivedPrice) {
 			return true
@@ -500,7 +514,8 @@ func (c *court) outlivedPrice(t *tx) bool {
 }
 
 func (c *court) lapsed(o *Order, from, to int64) bool {
-	return o.isGated() && slices.ContainsFunc(c.gateLows, func(low Span) bool { return low.overlaps(from, to) })
+	overlaps := func(s Span) bool { return s.overlaps(from, to) }
+	return o.isGated() && slices.ContainsFunc(c.gateLows, overlaps) || o.Kind == blocked && slices.ContainsFunc(c.waveHighs, overlaps)
 }
 
 // keptBack reports whether a call's own checks kept it from being sent again for as long as it may block its lane. That takes

@@ -18,7 +18,7 @@ func (c *chainLog) membersOf(t *tx, data []byte) (members []*tx) {
 	}
 	for i := range carrier.Members {
 		m, member := &carrier.Members[i], new(*t)
-		member.seat = &seat{m.Ticket, m.Prerequisite, m.Until}
+		member.seat = &seat{m.Ticket, m.Prerequisite, m.Until, len(m.Conditions)}
 		c.recognize(member, m.Call.To, m.Call.Value, m.Call.Data)
 		members = append(members, member)
 	}
@@ -28,6 +28,7 @@ func (c *chainLog) membersOf(t *tx, data []byte) (members []*tx) {
 type seat struct {
 	ticket, prerequisite carried.Ticket
 	until                uint64
+	conditions           int
 }
 
 // settledBy reports whether a block that was final at a time had used a call's slot, or was past its time as a member.
@@ -82,6 +83,9 @@ func (c *court) judgeMembers(o *Order, end *End) {
 			c.fails(o, "shared_ticket", "it also serves %s", other.key())
 		}
 		c.tickets[t.seat.ticket] = o
+		if o.Kind == enforced && t.seat.conditions > 0 {
+			c.fails(o, "enforced_on_chain", "its carrier at nonce %d of %s holds its condition", t.nonce, t.from)
+		}
 		if end != nil && end.Reason != "" && !c.settledBy(t, end.Seen) {
 			c.fails(o, "ended_before_final", "it failed as %s at %s, while nonce %d of %s could run it", end.Reason, clock(end.Seen), t.nonce, t.from)
 		}
@@ -95,8 +99,8 @@ func (c *court) judgeMembers(o *Order, end *End) {
 
 // judgedEnds leaves out the carried tries that an order gave up. They are numbered anew when an earlier one runs, and the audit judges them.
 func (s story) judgedEnds(ends []End) []End {
-	if !s.carried() {
-		return ends
+	if !s.carried() { // A restore may have lost the only record of a carrier that was never sent.
+		return slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Carried })
 	}
 	ends = slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Rearmed })
 	return slices.CompactFunc(ends, func(a, b End) bool { return a.Reason == b.Reason && a.OutOfTurn == b.OutOfTurn })

@@ -25,6 +25,8 @@ const (
 	traders    = 40_000
 	heavyGas   = 300_000
 	fullChain  = 8453
+	// One pair of orders in limitedEvery gives a gas limit.
+	limitedEvery = 10
 	// shunnedCalls is how many calls in a row miners ignore.
 	shunnedCalls = 2
 )
@@ -35,7 +37,7 @@ type kind uint8
 
 const (
 	plain     kind = iota
-	estimated      // has no gas limit
+	estimated      // never has a gas limit, which a tenth of the others have
 	gated          // its precondition comes and goes
 	untrue         // its precondition is never true
 	unsound        // its call always reverts
@@ -48,13 +50,15 @@ const (
 	flood          // one account's, cancelled if it waits long
 	lapsing        // the same account's, which expires instead
 	urgent
-	chained // one of a pair, of which one is gated, and the other is after it
-	pulled  // has a price appended
+	chained  // one of a pair, of which one is gated, and the other is after it
+	pulled   // has a price appended
+	enforced // its precondition comes and goes, and its call reverts while that is false
+	blocked  // a stop that has fired, and whose call reverts until the wave falls
 )
 
 // The shares are in thousandths.
 var (
-	roomyShares = map[kind]int{plain: 620, chained: 40, pulled: 30, estimated: 30, gated: 50, untrue: 5, unsound: 5, stop: 40, dropped: 15, raced: 15, repeated: 10, paired: 20, timed: 20}
+	roomyShares = map[kind]int{plain: 570, enforced: 25, blocked: 25, chained: 40, pulled: 30, estimated: 30, gated: 50, untrue: 5, unsound: 5, stop: 40, dropped: 15, raced: 15, repeated: 10, paired: 20, timed: 20}
 	fullShares  = map[kind]int{flood: 60, lapsing: 20, plain: 5, gated: 2, stop: 10, dropped: 1, raced: 1, urgent: 1}
 )
 
@@ -148,6 +152,8 @@ type End struct {
 	Seen    int64
 	// OutOfTurn means that it was said to have run without its prerequisite.
 	OutOfTurn bool
+	// Carried means that the try was shown in a carrier, or as open after its end, which only such a try can be.
+	Carried bool
 }
 
 // Attempt is a journal's account of one transaction.
@@ -204,7 +210,12 @@ func parseKey(key string) (n, try int, ok bool) {
 func (o *Order) isStop() bool { return o.Kind == stop || o.Kind == dropped }
 
 func (o *Order) isGated() bool {
-	return o.Kind == gated || o.isStop() || o.Kind == chained && !o.follows()
+	return o.Kind == gated || o.Kind == enforced || o.isStop() || o.Kind == chained && !o.follows()
+}
+
+// isRefused reports whether the exchange itself reverts its call at some prices.
+func (o *Order) isRefused(fired, gateLow bool) bool {
+	return o.Kind == enforced && gateLow || o.Kind == blocked && !fired
 }
 
 // follows reports whether it is after the other of its pair. In every second pair, that one is submitted later.
@@ -230,11 +241,16 @@ func (o *Order) window() (s Span) {
 }
 
 func (o *Order) call() []byte {
-	size := int64(1)
-	if o.Kind == unsound {
+	market, size, limit := uint64(traded), int64(1), firstLimit+uint64(o.N)
+	switch o.Kind {
+	case unsound:
 		size = 0
+	case enforced: // These need their limits, so their sizes name them.
+		market, size, limit = gate, -firstLimit-int64(o.N), middle+1
+	case blocked:
+		market, size, limit = wave, firstLimit+int64(o.N), middle-1
 	}
-	data := perps.Execute(perps.KeyHash(o.key()), common.BytesToAddress(fmt.Append(nil, o.N/2%traders)), traded, size, firstLimit+uint64(o.N))
+	data := perps.Execute(perps.KeyHash(o.key()), common.BytesToAddress(fmt.Append(nil, o.N/2%traders)), market, size, limit)
 	if o.ChainID == fullChain {
 		return perps.Heavy(data, heavyGas)
 	}
@@ -249,10 +265,10 @@ func (o *Order) request() client.Request {
 	r := client.Request{Key: o.key(), ChainID: o.ChainID, To: o.to(), Data: o.call(), GasLimit: perps.OrderGas}
 	r.Preconditions = []client.Condition{priceIs(traded, client.Gt, 0)}
 	switch {
-	case o.Kind == estimated || o.Kind == unsound:
-		r.GasLimit = 0
+	case o.Kind == blocked:
+		r.Trigger, r.RetryReverts = new(priceIs(traded, client.Gt, 0)), client.NoRetries
 	case o.Kind == pulled:
-		r.GasLimit, r.Append = 0, &client.Feed{Source: sourceName, ID: "traded"}
+		r.Append = &client.Feed{Source: sourceName, ID: "traded"}
 	case o.follows():
 		r.After = (&Order{N: o.N ^ 1}).key()
 	case o.Kind == untrue:
@@ -263,6 +279,7 @@ func (o *Order) request() client.Request {
 		r.Priority = client.Urgent
 	case o.isGated():
 		r.Preconditions[0] = priceIs(gate, client.Gt, middle)
+		r.Preconditions[0].Enforced = o.Kind == enforced
 	}
 	if o.isStop() {
 		if r.Trigger = new(priceIs(wave, client.Lt, middle)); o.Modern {
@@ -271,6 +288,9 @@ func (o *Order) request() client.Request {
 	}
 	if o.ChainID == fullChain {
 		r.GasLimit = heavyGas + heavyGas/20
+	}
+	if o.N/2%limitedEvery != 0 || o.Kind == estimated || o.Kind == unsound || o.Kind == pulled {
+		r.GasLimit = 0
 	}
 	if window := o.window(); window.To != 0 {
 		if r.ExpiresAt = time.Unix(0, window.To); window.From != 0 {
@@ -284,7 +304,7 @@ func (o *Order) request() client.Request {
 func endOf(successors int, e *client.Event) End {
 	end := End{Try: successors + int(e.Tries), Reason: e.Reason, Rearmed: e.Successor != "", Seen: now(), OutOfTurn: e.OutOfTurn}
 	if !e.State.Ended() {
-		end.Try, end.Rearmed = end.Try-1, true
+		end.Try, end.Rearmed, end.Carried = end.Try-1, true, e.OpenTries > 0
 	}
 	return end
 }
@@ -293,8 +313,10 @@ func endOf(successors int, e *client.Event) End {
 func (o *Order) rearms() int { return cmp.Or(int(o.request().Rearm), 3) }
 
 func (o *Order) noteEnd(end End) {
-	if !slices.ContainsFunc(o.Ends, func(e End) bool { e.Seen = end.Seen; return e == end }) {
+	if i := slices.IndexFunc(o.Ends, func(e End) bool { e.Seen, e.Carried = end.Seen, end.Carried; return e == end }); i < 0 {
 		o.Ends = append(o.Ends, end)
+	} else if end.Carried {
+		o.Ends[i].Carried = true
 	}
 }
 

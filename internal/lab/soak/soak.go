@@ -266,6 +266,10 @@ func (r *run) play() {
 	r.upgrade()
 	r.addServices()
 	r.upgraded.Store(true)
+	r.addWatches()
+	for _, id := range roomyChains {
+		watchers.Go(func() { r.tradeOnChain(watching, going, id) })
+	}
 	stopBackup := r.startBackup()
 	for id := range r.chains {
 		players.Go(func() { r.deal(going, r.dice(id), r.weather(id)) })

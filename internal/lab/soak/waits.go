@@ -15,27 +15,48 @@ const waitLimit = gapLimit
 
 // judgeWaits requires each such order to be signed in time, during trading and in the drain after it.
 func (c *court) judgeWaits() {
-	free := c.freeTime()
-	freeBy := func(t int64) time.Duration {
-		n, _ := slices.BinarySearchFunc(c.canonical, t, func(b *block, t int64) int { return cmp.Compare(b.Time, t) })
-		return free[min(n, len(free)-1)]
-	}
+	freeBy := c.freeBy()
 	for _, o := range c.Orders {
-		if o.ChainID != c.ID || o.Accepted == 0 || !slices.Contains([]kind{plain, estimated, repeated, flood, urgent}, o.Kind) {
+		if o.ChainID != c.ID || o.Accepted == 0 || !slices.Contains([]kind{plain, estimated, repeated, flood, urgent, blocked}, o.Kind) {
 			continue
 		}
 		until := o.CancelSent
 		for _, t := range c.stories[o.N].calls {
 			until = min(cmp.Or(until, c.signedAt(t)), c.signedAt(t))
 		}
-		if until <= o.Accepted {
+		from := o.Accepted
+		if o.Kind == blocked {
+			from = max(from, c.waveLowSince(until))
+		}
+		if until <= from {
 			continue
 		}
-		waited := freeBy(until) - freeBy(o.Accepted)
+		waited := freeBy(until) - freeBy(from)
 		if c.measure(fmt.Sprint("longest wait unsigned on ", c.ID), waited); waited > waitLimit {
 			c.fails(o, "left_waiting", "it was unsigned until %s, for %s of which the chain had room", clock(until), waited)
 		}
 	}
+}
+
+// waveLowSince returns since when the wave had been low at a time.
+func (c *court) waveLowSince(at int64) (since int64) {
+	since = at
+	for n := c.firstAfter(at) - 1; n >= 0 && c.canonical[n].fired; n-- {
+		since = c.canonical[n].Time
+	}
+	return since
+}
+
+// firstAfter returns the number of the first canonical block that was made at a time or later.
+func (c *court) firstAfter(at int64) int {
+	n, _ := slices.BinarySearchFunc(c.canonical, at, func(b *block, at int64) int { return cmp.Compare(b.Time, at) })
+	return n
+}
+
+// freeBy returns a function that gives the freeTime up to a time.
+func (c *court) freeBy() func(int64) time.Duration {
+	free := c.freeTime()
+	return func(at int64) time.Duration { return free[min(c.firstAfter(at), len(free)-1)] }
 }
 
 // freeTime adds up, to each block, the time that counts against Kestrel.
