@@ -210,3 +210,23 @@ Both came while the base fee lay just under the ceiling, which is [bug 142](bug-
 No other rule broke, so no key had two effects, no order was lost and every end was true. The audit passed. The longest gap that the judge counted was 47 s, and the audit's was 40 s outside blocking faults.
 
 A run at 643c5a92 had been stopped by hand after six minutes, so that this one could include a later fix. Three small changes came after this one, and have had no soak: one to matches in a recovery, one to the token file, and the undoing of [an attempt at bug 132](bug-132-no-ops-in-turn.md).
+
+## Version 8's features
+
+Nine orders in ten now give no gas limit, since one had hidden a cost of 3.6 times in the benchmarks. Three things are new from version 8 on. A seed therefore draws other orders than it did.
+
+| What | Its load | What the judge requires, from the chain |
+|---|---|---|
+| Enforced conditions | 2.5% sell with a limit that the gate crosses | None is signed or bumped on a block where it is false, and no carrier holds it. |
+| Blocked stops | 2.5% have fired, and revert until the wave falls | None is signed while it reverts, fails unsigned, or waits 60 s once it can run. |
+| A watch on each roomy chain | A trader's call or a price in every block, which reorgs forget. With `--mixed`, one is plain. | It replays the venue. No stop is signed on a block that would refuse it, is called after its trade, or stays executable. |
+
+Each rule has a planted violation in `watches_test.go`. Suspensions and the move to the second guard are not in the soak.
+
+**The first run** was `--mixed --rate 600` for four minutes on four cores, with seed 1: 119,886 orders, 97 faults and 751 watched stops traded. The audit was clean. The judge found 92 double effects, and was wrong.
+It counted every mined call as an effect, which had been true while no call reverted on chain and went again. A member that reverts behind others is tried again at the head, as the manual says.
+The judge now passes over such a revert, but only behind another member, and only at prices at which the exchange does refuse that call. It then passed the same record, with 104 of them.
+
+**A lost carrier.** A `--guard` soak with seed 41405294 had 388,832 orders, 137 faults and a clean audit. Its judge found one untrue `delayed`. That try had been given up 0.9 s before the stores were lost, and its carrier was never sent.
+So neither the chain nor a journal showed a carrier, and the judge held the try to the rules for plain ones. The record now keeps whether the client was shown the try in a carrier, or as still open, which only a carried one can be.
+A lost plain try with no call still fails. That run's record lacks the field, so it could not be judged again.

@@ -224,7 +224,9 @@ func (c *court) judgeBlocks() {
 		}
 		for _, r := range b.mined {
 			c.voided[r.tx.slot] = r.tx.call == 0
-			if c.used[r.tx.slot] = b.Time; r.tx.order != notOurs {
+			if c.used[r.tx.slot] = b.Time; r.tx.order != notOurs && c.revertedBehind(r) {
+				c.counts["reverted behind other members"]++
+			} else if r.tx.order != notOurs {
 				c.stories[r.tx.order].mined, lastOrder = append(c.stories[r.tx.order].mined, r), b.Time
 			}
 		}

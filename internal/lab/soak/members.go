@@ -18,7 +18,7 @@ func (c *chainLog) membersOf(t *tx, data []byte) (members []*tx) {
 	}
 	for i := range carrier.Members {
 		m, member := &carrier.Members[i], new(*t)
-		member.seat = &seat{m.Ticket, m.Prerequisite, m.Until, len(m.Conditions)}
+		member.seat = &seat{m.Ticket, m.Prerequisite, m.Until, len(m.Conditions), i}
 		c.recognize(member, m.Call.To, m.Call.Value, m.Call.Data)
 		members = append(members, member)
 	}
@@ -28,7 +28,7 @@ func (c *chainLog) membersOf(t *tx, data []byte) (members []*tx) {
 type seat struct {
 	ticket, prerequisite carried.Ticket
 	until                uint64
-	conditions           int
+	conditions, place    int
 }
 
 // settledBy reports whether a block that was final at a time had used a call's slot, or was past its time as a member.
@@ -56,6 +56,11 @@ func (b *block) addMembers(t *tx, mined *history.Receipt) {
 		}
 		members = members[1:]
 	}
+}
+
+// revertedBehind reports whether the exchange rightly refused a member's call behind others. That ends nothing: it is tried again at the head.
+func (c *court) revertedBehind(r receipt) bool {
+	return r.tx.seat != nil && r.tx.seat.place > 0 && !r.succeeded && c.Orders[r.tx.order].isRefused(r.fired, r.gateLow)
 }
 
 func (s story) carried() bool {

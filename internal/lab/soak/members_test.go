@@ -18,12 +18,17 @@ func memberOf(o *Order) contracts.Member {
 
 // carry journals and sends a carrier of one member at the next nonce. It is mined in the next block.
 func (w *world) carry(m contracts.Member, second int, outcome carried.Outcome) {
-	data := must.Get((&contracts.Carrier{Members: []contracts.Member{m}}).Encode())
+	w.carryBehind(0, m, second, outcome)
+}
+
+// carryBehind is carry, with so many members ahead that are none of the run's orders.
+func (w *world) carryBehind(ahead int, m contracts.Member, second int, outcome carried.Outcome) {
+	data := must.Get((&contracts.Carrier{Members: append(make([]contracts.Member, ahead), m)}).Encode())
 	tx := history.Tx{Hash: hashOf(len(w.arrivals)), From: sender, Nonce: uint64(len(w.arrivals)), To: common.Address{0x9d}, Raw: data, DataLen: len(data)}
 	w.arrivals = append(w.arrivals, history.Arrival{Tx: tx, At: at(second)})
 	w.Journal[shortHash(tx.Hash)] = Attempt{"original", shortHash(hashOf(second)), at(second)}
 	record := history.Log{Address: tx.To, Data: (&carried.Record{Outcome: outcome}).AppendTo(nil)}
-	w.mined[second+1] = append(w.mined[second+1], history.Receipt{Tx: tx, Succeeded: true, Logs: []history.Log{record}})
+	w.mined[second+1] = append(w.mined[second+1], history.Receipt{Tx: tx, Succeeded: true, Logs: slices.Repeat([]history.Log{record}, ahead+1)})
 }
 
 func TestMembersOfCarriers(t *testing.T) {

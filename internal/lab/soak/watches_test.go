@@ -52,6 +52,13 @@ func TestTheJudgeOfWatchesBlockedStopsAndEnforcedConditions(t *testing.T) {
 		m.Conditions = conditions
 		w.carry(m, 5, carried.Succeeded)
 	}
+	again := func(w *world, ahead int, gatePrice uint64, first carried.Outcome) {
+		m := memberOf(w.order(enforced, End{Try: 1, Seen: at(20)}))
+		w.move(6, high, gatePrice)
+		w.carryBehind(ahead, m, 5, first)
+		w.move(7, high, high)
+		w.carry(m, 8, carried.Succeeded)
+	}
 	for _, c := range []struct {
 		name, rule string
 		plant      func(*world)
@@ -75,6 +82,10 @@ func TestTheJudgeOfWatchesBlockedStopsAndEnforcedConditions(t *testing.T) {
 		{"one that is paid for", "enforced_on_chain", func(w *world) { carryEnforced(w, contracts.Condition{Accepts: 1}) }},
 		{"one that is not checked", "false_check", func(w *world) { w.move(4, high, low); w.move(6, high, high); w.run(enforced) }},
 		{"one that turns false on its way", "", func(w *world) { w.revertsAt(enforced, low, low) }},
+		{"one that reverts behind another, and goes again", "", func(w *world) { again(w, 1, low, carried.Reverted) }},
+		{"one that reverts at the head, and goes again", "double_effect", func(w *world) { again(w, 0, low, carried.Reverted) }},
+		{"one that another makes revert", "double_effect", func(w *world) { again(w, 1, high, carried.Reverted) }},
+		{"one that succeeds behind another, and goes again", "double_effect", func(w *world) { again(w, 1, high, carried.Succeeded) }},
 		{"one that reverts while it is true", "untrue_reason", func(w *world) { w.revertsAt(enforced, low, high) }},
 
 		{"a lost try in a carrier that was never sent", "", func(w *world) { w.losesTry(true) }},
