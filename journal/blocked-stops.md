@@ -50,7 +50,7 @@ Conditions are read first, and only the calls whose conditions hold are rehearse
 ## The alarm
 
 Closed positions never page, since a false condition is what the trader asked for. Reverts page after 20 s, if 100 are alike, or more than 10 have come with no order of their function signed since.
-A count alone fails both ways: stale stops add up over weeks, and a small venue's halt blocks few. A new leader does not know what was signed before it, so an election ends the second kind of warning until 11 more stops are blocked.
+A count alone fails both ways: stale stops add up over weeks, and a small venue's halt blocks few. A new leader [goes on from the last one's warning](bug-609-an-election-ends-the-alarm.md).
 
 ## What the first runs showed
 
@@ -58,3 +58,23 @@ R8 with its crowd, on Base, on four shared cores, one run each.
 
 - **Small piles starved large ones.** Piles first took turns of 16 stops. Each pass made them all due again, so the small markets were tried over and over. 315 of 500 stops had landed a minute after their price came back. A pile now gives all that it owed when its turn came, and all 500 were woken in 20 s.
 - **The quota's pace was the wrong one.** Sifts were paced by the time of an order's check, which swung from 10 to 50 ms, and reads of 256 calls cost as much as sifts of stops. They are now charged their calls, at the endpoints' limits.
+- **Closed positions took the prices' places.** The calls that are read at each block were those that had moved, and then those with most stops. A cascade moves its traders' positions, so 500 stops with a limit as their precondition waited 36 s for the slow round. A call that is a stop's trigger too now weighs 256 times as much, and the calls have a slow round of their own. They then took 3.8 to 4.2 s on a quiet machine.
+- **Woken stops were sifted three times:** on two endpoints, and again as part of a crowd, since their kind had failed a moment before. Their calls are now not rehearsed unless one has reverted, woken stops are a kind of their own, and the piles keep to one sift meanwhile. Together these gave 1.5 to 2.0 s. The first alone gave 3.4 s on the shared cores.
+- **Firing itself [cost an election](bug-608-a-firing-deposes-the-leader.md).**
+
+## Figures
+
+`kestrel bench --case R8 --chain-model base`, at f70bac48, on a quiet machine of 32 cores with the three parts side by side. The seeds were 3182555448, 2727087124 and 55511. No order was lost or refused, and the audits were clean. At 713c57ee neither cascade landed.
+
+| p99 | The three runs | Target |
+|---|---|---|
+| R2 alone | 11.5, 11.5 and 11.3 s | |
+| The crowd fired a minute before | 11.2, 11.9 and 11.5 s | 1.2 times R2 |
+| The crowd fires with it | 19.5, 19.1 and 19.3 s | 3 times R2 |
+| The price comes back, and limits are preconditions | 1.5 to 2.0 s | 3.1 s |
+| The same, with limits only in the calls | 4.2 to 5.0 s | 11.1 s |
+
+One earlier run each with the crowd, on four shared cores, took 72 s on Ethereum against a floor of 60.5, and 26 s on Arbitrum against 15.8. Both comebacks were in time. R2 was not run beside them.
+
+**Where the 19 s go,** beside a floor of 10.7. Firing takes about 3 s. Sifting then goes at 6,000 to 9,000 stops a second, and the sound ones are signed as it finds them.
+It seems bound by the providers' gas, which it shares with the checks: a sift of 1,000 sound stops took 1.6 s, and one of stale ones 0.3 to 0.8 s. Giving rehearsals only twice the gas of the reverts seen so far would spare most of the former. It was not tried.

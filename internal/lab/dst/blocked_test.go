@@ -264,3 +264,22 @@ func TestAMoveFiresAllItsStopsAtOnceInEntriesOfBoundedSize(t *testing.T) {
 		require(most <= 12_000, "one entry has fired %d stops", most)
 	})
 }
+
+// Bug 609.
+func TestAnElectionNeitherEndsNorBeginsTheAlarm(t *testing.T) {
+	for name, othersTrade := range map[string]bool{"a halted venue": false, "stale stops": true} {
+		variant(t, name, func(w *world, c *modelChain) {
+			w.gappedStops(c, 40)
+			if w.run(5 * time.Second); othersTrade {
+				w.confirms(w.send(c))
+			}
+			w.run(time.Minute)
+			for range 2 {
+				w.leader().kill()
+				w.startAll()
+				w.await("a leader", func() bool { return w.leader() != nil })
+				require(!w.until(time.Minute, func() bool { return w.warnsOfBlockedStops() == othersTrade }), "the alarm has changed")
+			}
+		})
+	}
+}

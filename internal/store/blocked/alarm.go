@@ -16,7 +16,7 @@ const (
 	alarmPatience = 20 * time.Second
 )
 
-// Alarm returns why an operator should look at the blocked stops, or "". Nothing is known of what was signed before began.
+// Alarm returns why an operator should look at the blocked stops, or "". An order may have been signed unseen before began.
 func (b *Book) Alarm(began, now order.Time) string {
 	var worst *cause
 	for c := range b.causeRound.all {

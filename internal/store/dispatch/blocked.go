@@ -16,6 +16,8 @@ const (
 	maxWoken = 2048
 	// siftKept is for how long an answer is taken. Whoever asked has given up by then.
 	siftKept = 10 * time.Second
+	// allInherited is past every order.
+	allInherited = math.MaxUint64
 )
 
 // sifting carries a chain's sifts to its follower and back, for its blocked stops and for its queue.
@@ -39,8 +41,8 @@ type askedSift struct {
 
 // inheritBlocked looks at a few orders, so that a large book does not delay a term's start.
 func (l *Leader) inheritBlocked() {
-	const steps, done = 4096, math.MaxUint64
-	if l.nextToInherit == done {
+	const steps = 4096
+	if l.nextToInherit == allInherited {
 		return
 	}
 	l.nextToInherit = l.ledger.WalkUnsigned(max(l.nextToInherit, 1), steps, func(o *order.Order) {
@@ -49,7 +51,7 @@ func (l *Leader) inheritBlocked() {
 		}
 	})
 	if uint64(l.nextToInherit) > l.ledger.Keys() {
-		l.nextToInherit = done
+		l.nextToInherit, l.symptomsAt = allInherited, 0
 	}
 }
 
@@ -146,4 +148,15 @@ func (l *Leader) proposeWake(c *chainState) {
 			l.schedule.SpareSift(id)
 		}
 	})
+}
+
+// blockedStops returns the alarm. Nothing says what was signed before this term. So the stops that were blocked by then count
+// only if the last leader had raised it, or none can have told this one, as after a restart of every store.
+func (l *Leader) blockedStops(c *chainState) string {
+	raised := func(w wire.Warning) bool { return w.Kind == wire.StopsBlocked && w.ChainID == c.state.ID }
+	unknownBefore := l.began.Wall
+	if slices.ContainsFunc(l.cfg.Legacy.Warnings, raised) || l.cfg.Cold && !l.isNewerThan(stallPatience) {
+		unknownBefore = 0
+	}
+	return c.blocked().Alarm(unknownBefore, l.now.Wall)
 }

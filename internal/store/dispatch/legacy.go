@@ -57,6 +57,8 @@ func (l *Leader) mayMissOn(c *chainState, w *wire.Warning) bool {
 	switch s := &c.symptoms; w.Kind {
 	case wire.OrdersStalled:
 		return !s.signedAny && c.queue.Movable() > 0
+	case wire.StopsBlocked:
+		return l.nextToInherit != allInherited
 	case wire.OrdersBackedUp:
 		return c.queue.Movable() > 0 && l.isNewerThan(stallPatience)
 	case wire.FinalityStalled:

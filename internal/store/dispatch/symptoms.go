@@ -68,7 +68,7 @@ func (l *Leader) reviewSymptoms() {
 			{Kind: wire.QuotaShort, Detail: l.shortQuota(c)},
 			{Kind: wire.OrdersLost, Detail: losses(&tallies)},
 			{Kind: wire.OrdersReverting, Detail: reverts(&tallies)},
-			{Kind: wire.StopsBlocked, Detail: c.blocked().Alarm(l.began.Wall, l.now.Wall)},
+			{Kind: wire.StopsBlocked, Detail: l.blockedStops(c)},
 			{Kind: wire.TriggersUnreadable, Detail: c.unreadableCalls(now)},
 			{Kind: wire.SourceFailing, Detail: l.sourceFault(c)},
 			{Kind: wire.FinalityStalled, Detail: c.stalledFinality(now)},
