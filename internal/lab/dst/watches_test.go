@@ -376,6 +376,24 @@ func TestOnlyARunThatIsStillOwedIsBumpedIntoABlock(t *testing.T) {
 	}
 }
 
+func TestARunThatIsNoLongerOwedIsNotMinedBehindAStuckCall(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		v.chain.shunned = everything
+		for id := range uint64(4) {
+			v.set(id, stop{opening: 1, trades: 1, dueAtOnce: true})
+		}
+		w.await("their signatures", func() bool { return w.leader().running.ledger.Counts()[order.Sent] == 4 })
+		v.set(1, stop{opening: 1})
+		w.putStop(2, stop{opening: 1, edits: 1, trades: 1, below: -5})
+		w.run(4 * blockTime)
+		v.chain.shunned = nil
+		w.run(20 * time.Second)
+		trades := v.tradesBy(v.chain.head)
+		require(len(trades) == 2 && trades[tradeName(0, versionsPerOpening)]+trades[tradeName(3, versionsPerOpening)] == 2, "the trades are %v", trades)
+		w.awaitArmed(10 * time.Second)
+	})
+}
+
 func TestADisputedSubjectIsAskedAboutAgainByTheNextFollower(t *testing.T) {
 	watchedScenario(t, func(w *world, v *venue) {
 		v.chain.nodes[0].tell(contractReverts)

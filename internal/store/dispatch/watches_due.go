@@ -56,6 +56,8 @@ type asking struct {
 type rest struct {
 	block         order.BlockRef
 	subjects, due []order.Subject
+	// graced counts the first subjects, which have been looked at since the grace of the runs that it has disowned ended.
+	graced int
 }
 
 type pause struct {
@@ -132,6 +134,19 @@ func (w *watchState) remember(s order.Subject, record *subject.Record, world sub
 	}
 }
 
+// endGrace reports whether the grace that began with a block has ended. It then asks for the subjects whose runs have overstayed it.
+func (w *watchState) endGrace(r *rest, world subject.World) bool {
+	if !subject.IsPastGrace(r.block, world) {
+		return false
+	}
+	for ; r.graced < len(r.subjects); r.graced++ {
+		if record := w.Subject(r.subjects[r.graced]); record != nil && record.HasOverstayed(world) {
+			w.ask(wire.Due{Subject: r.subjects[r.graced], MinBlock: world.Followed(), Urgent: true})
+		}
+	}
+	return true
+}
+
 func (w *watchState) reviewRests(world subject.World, now time.Duration) {
 	cursor := w.chain.state.Cursor
 	if cursor == w.restsCursor && now-w.restsAt < restsPeriod {
@@ -142,7 +157,7 @@ func (w *watchState) reviewRests(world subject.World, now time.Duration) {
 		replaced, due := world.Replaced(r.block), r.due
 		if replaced {
 			due = r.subjects
-		} else if !world.Final(r.block) {
+		} else if !w.endGrace(r, world) || !world.Final(r.block) {
 			return false
 		}
 		for _, s := range due {

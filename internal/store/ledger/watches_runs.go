@@ -62,7 +62,7 @@ func (l *Ledger) runsAreOwed(slot *order.Order) bool {
 func (l *Ledger) IsDisowned(o *order.Order) bool {
 	name, s := l.RunOf(o)
 	w := l.Watch(name)
-	return w != nil && w.Subject(s) != nil && w.Subject(s).Disowns(o.ID, w.Generation)
+	return w != nil && w.Subject(s) != nil && w.Subject(s).Disowns(o.ID)
 }
 
 // countLive follows an order into memory or out of it. Either version may be nil.
@@ -101,6 +101,13 @@ func (w chainWorld) Replaced(ref order.BlockRef) bool {
 func (w chainWorld) Final(ref order.BlockRef) bool {
 	c := w.chains[w.id]
 	return c != nil && ref.Number <= c.Final
+}
+
+func (w chainWorld) Followed() uint64 {
+	if c := w.chains[w.id]; c != nil {
+		return c.Cursor.Number
+	}
+	return 0
 }
 
 // World returns what the subjects of a chain are decided by.

@@ -154,13 +154,28 @@ func TestAnUnresolvedSubjectKeepsItsRunUnsigned(t *testing.T) {
 	})
 }
 
-func TestASignedRunIsLeftToItsTry(t *testing.T) {
+func TestASignedRunThatIsNotOwedIsCancelledAfterTwoBlocks(t *testing.T) {
+	runWatched(t, func(r *guardRig) {
+		r.answer(owes(1, 0, "debt 100"))
+		must.Do(r, r.try(laneA, noGuard, runKey(1, 1)))
+		for debt := range 3 {
+			r.expect(runKey(1, 1), order.Sent, "")
+			r.include()
+			r.answer(owes(1, 0, fmt.Sprint("debt ", debt)))
+		}
+		r.expect(runKey(1, 1), order.Sent, order.Cancelled)
+	})
+}
+
+func TestASignedRunIsLeftToItsTryForTwoBlocks(t *testing.T) {
 	runWatched(t, func(r *guardRig) {
 		r.answer(owes(1, 0, "old"), owes(2, 0, ""))
 		r.fates(outcomes{"version 0 of 1 on old": contracts.ConditionFalse})
 		carrier := r.carry(laneA, runKey(1, 1), runKey(2, 1))
-		r.finalize()
-		r.answer(owes(1, 0, "new"), says(2, wire.OwesNothing))
+		for range 2 {
+			r.include()
+			r.answer(owes(1, 0, "new"), says(2, wire.OwesNothing))
+		}
 		r.expectSubject(1, order.Outdated, 1)
 		if failure := r.At(carrier).Failure; failure != nil {
 			r.Fatalf("the carrier is stopped: %v", failure)

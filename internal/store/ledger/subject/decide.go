@@ -17,6 +17,8 @@ const (
 	// keepClosed is how long a closed subject stays in the slow round. After that only a log brings it back.
 	keepClosed = 24 * time.Hour
 	maxDetail  = 300
+	// graceBlocks is how many a signed run has to be mined in, after the block that has disowned it.
+	graceBlocks = 2
 )
 
 // World is what a decision reads of the ledger.
@@ -27,6 +29,13 @@ type World interface {
 	// Replaced reports whether the chain is known to have another block at that height.
 	Replaced(order.BlockRef) bool
 	Final(order.BlockRef) bool
+	// Followed returns the number of the newest block whose receipts the ledger has.
+	Followed() uint64
+}
+
+// IsPastGrace reports whether a signed run that a block has disowned has had its time.
+func IsPastGrace(disowned order.BlockRef, world World) bool {
+	return world.Final(disowned) || world.Followed() >= disowned.Number+graceBlocks
 }
 
 // Occasion is an answer, with its circumstances.
@@ -65,7 +74,7 @@ func (p *Plan) Changes(was *Record) bool {
 	if was == nil || p.Record == nil {
 		return was != p.Record
 	}
-	return p.Action != None || !was.equal(p.Record)
+	return p.Action != None || len(p.Cancel) > 0 || !was.equal(p.Record)
 }
 
 // Decide returns the plan for an answer. was is nil for a new subject.
@@ -126,15 +135,23 @@ func (r *Record) hear(on Occasion, world World) {
 // signed reports whether a call of the order can still be mined, or has been.
 func signed(o *order.Order) bool { return o.HasSlot() || o.HasOpenTry() }
 
-// leave notes which runs the answer does not owe, and cancels those that no reorg can bring back. One that is signed is left to its try
-// until that needs a fee bump, since a cancellation would cost it, and the rest of its carrier, a no-op.
+// leave notes which runs the answer does not owe, and cancels those that no reorg can bring back. One that is signed has a grace,
+// since its own trade may be the cause, and a cancellation would cost it, and the rest of its carrier, a no-op.
 func (p *Plan) leave(on Occasion, world World) {
+	note := func(since *order.BlockRef, holds bool) {
+		if !holds {
+			*since = order.BlockRef{}
+		} else if *since == (order.BlockRef{}) || world.Replaced(*since) {
+			*since = on.At
+		}
+	}
 	for i := range p.Record.Open {
-		switch run := &p.Record.Open[i]; {
-		case on.Kind == wire.OwesOrder && run.Version == on.Version:
-			run.Left = order.BlockRef{}
-		case run.Left == (order.BlockRef{}) || world.Replaced(run.Left):
-			run.Left = on.At
+		run := &p.Record.Open[i]
+		keepsVersion := on.Kind == wire.OwesOrder && run.Version == on.Version
+		note(&run.Left, !keepsVersion)
+		note(&run.Disowned, !keepsVersion || run.Terms != on.Terms)
+		if run.overstays(world) {
+			p.Cancel = append(p.Cancel, world.Run(run.ID))
 		}
 	}
 	for p.cancelFirst(world, func(run Run) bool { return run.Left != (order.BlockRef{}) && world.Final(run.Left) }) {
@@ -176,7 +193,7 @@ func (p *Plan) owe(on Occasion, world World) {
 	o := world.Run(run.ID)
 	switch r.show(order.Armed, ""); {
 	case run.Terms == on.Terms && o.Hold != order.Unreplayed:
-	case o.HasSlot():
+	case o.HasSlot() || slices.Contains(p.Cancel, o):
 		r.show(order.Outdated, "its run was signed before the terms changed")
 	default:
 		p.Action, p.Run = Revise, o
@@ -226,6 +243,6 @@ func (p *Plan) Submitted(status wire.Status, o *order.Order) {
 		r.Open = append(r.Open, Run{ID: o.ID, Version: r.Version, Terms: r.Terms})
 	default:
 		run := r.RunOf(r.Version)
-		run.Terms, run.Revision = r.Terms, o.NewestSpec().Revision
+		run.Terms, run.Revision, run.Disowned = r.Terms, o.NewestSpec().Revision, order.BlockRef{}
 	}
 }

@@ -247,8 +247,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -268,6 +268,11 @@ func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Left.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Left")
+		return
+	}
+	o, err = z.Disowned.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Disowned")
 		return
 	}
 	return
@@ -322,6 +327,14 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Disowned.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disowned")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -336,7 +349,7 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Run) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + (*packedHash)(&z.Version).Msgsize() + (*packedHash)(&z.Terms).Msgsize() + msgp.Uint64Size + z.Left.Msgsize()
+	s = 1 + z.ID.Msgsize() + (*packedHash)(&z.Version).Msgsize() + (*packedHash)(&z.Terms).Msgsize() + msgp.Uint64Size + z.Left.Msgsize() + z.Disowned.Msgsize()
 	return
 }
 

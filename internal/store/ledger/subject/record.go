@@ -48,6 +48,8 @@ type Run struct {
 	Revision       uint64
 	// Left, unless zero, is the block since which the resolver has not owed its version.
 	Left order.BlockRef
+	// Disowned, unless zero, is the block since which it has not owed its terms.
+	Disowned order.BlockRef
 }
 
 // Arms reports whether an order is on the terms of the last answer, which was given to a generation of its watch.
@@ -56,12 +58,22 @@ func (r *Record) Arms(o *order.Order, generation uint64) bool {
 		slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == o.ID && run.Terms == r.Terms && run.Revision == o.Spec.Revision })
 }
 
-// Disowns reports whether an answer that was given to a generation of the watch differs from an open run's terms.
-func (r *Record) Disowns(id order.ID, generation uint64) bool {
-	answered := r.Generation == generation && r.State != order.Unresolved
-	return slices.ContainsFunc(r.Open, func(run Run) bool {
-		return run.ID == id && (run.Left != order.BlockRef{} || answered && run.Terms != r.Terms)
-	})
+// Disowns reports whether the resolver's last answer, not counting any that is unknown, differs from an open run's terms.
+func (r *Record) Disowns(id order.ID) bool {
+	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == id && run.Disowned != order.BlockRef{} })
+}
+
+// overstays reports whether a run has been disowned for some blocks, and has a call that has yet to be mined.
+func (run *Run) overstays(world World) bool {
+	o := world.Run(run.ID)
+	unmined := o.State == order.Sent && o.Inclusion == nil || slices.ContainsFunc(o.Tries, func(t order.Try) bool { return t.Open && t.Inclusion.Outcome == 0 })
+	stopped := o.Ended() || o.Failure != nil && o.Failure.Reason.EndsOrder()
+	return run.Disowned != order.BlockRef{} && IsPastGrace(run.Disowned, world) && unmined && !stopped && !succeeded(o)
+}
+
+// HasOverstayed reports whether an answer like the last would cancel a signed run.
+func (r *Record) HasOverstayed(world World) bool {
+	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.overstays(world) })
 }
 
 // Lists reports whether an order is one of the open runs.
@@ -108,6 +120,9 @@ func (r *Record) IsAtRest(generation uint64, world World) bool {
 func (r *Record) RestsOn(yield func(block order.BlockRef, left bool) bool) {
 	for _, run := range r.Open {
 		if run.Left != (order.BlockRef{}) && !yield(run.Left, true) {
+			return
+		}
+		if run.Disowned != (order.BlockRef{}) && run.Disowned != run.Left && !yield(run.Disowned, false) {
 			return
 		}
 	}
