@@ -35,6 +35,7 @@ func (p *Plan) readEnforced(terms *Carriage, signer common.Address, riders []*Ri
 		s.carrier = *reading
 	}
 	p.addRun(s, terms, signer, terms.Cap)
+	p.ReadsState = true
 	for place, c := range concerned {
 		c.enforced, c.reads = &seat{s, place}, append(c.reads, s.query)
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // A guarded batch is checked by simulating its carriers, and each is signed without the members that failed. The guard
-// reads the conditions again on chain, so a newer block calls for no second check. Once signed, a carrier is a call like any other.
+// reads the conditions again on chain, so a newer block calls for no second check, unless one is enforced. Once signed, a carrier is a call like any other.
 
 const (
 	// A carrier's members may run for carrierLife of the chain's time, or for carrierBlocks if that is longer.
@@ -120,6 +120,8 @@ func (c *carrying) board(items []wire.Item) (riders []*check.Rider) {
 		switch rider, err := c.terms.Board(item); {
 		case c.terms.Manifest.Layout == guards.Second && c.batch.Version < guards.LayoutsFrom:
 			c.delay(item, &slot.Delay{Detail: secondGuardTooSoon})
+		case item.Spec.Enforces() && c.predates(c.job.head.Number, item):
+			c.batch.verdicts = append(c.batch.verdicts, c.early(item))
 		case lack != nil:
 			c.rule(item, new(check.Unfed(lack.Error())))
 		case err != nil:
@@ -190,6 +192,7 @@ func (c *carrying) admits(p *check.Passage) bool {
 		c.rule(p.Item, &p.Result).Shared = p.Shared
 	case !c.mayRestOn(&p.Result):
 		c.delay(p.Item, &slot.Delay{Detail: oneEndpoint})
+	case c.isOutdated(p):
 	default:
 		pricedOut := c.pricedOut(p)
 		if pricedOut == nil {

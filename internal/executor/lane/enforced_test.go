@@ -105,3 +105,19 @@ func TestAnUpdateThatOnlyAnEnforcedConditionNamesIsMadeInTheCheckAndOnChain(t *t
 		t.Errorf("it signed %+v", carrier)
 	}
 }
+
+// outrunRig is a world whose endpoints have a newer block than the lane knows of, whenever they are asked.
+type outrunRig struct{ *guardRig }
+
+func (r outrunRig) AskServed(id uint64) { (&behindRig{rig: r.rig}).AskServed(id) }
+
+// Bug 600.
+func TestNoEnforcedConditionPassesOnABlockThatTheEndpointsHaveLeft(t *testing.T) {
+	r := newGuardRig(t)
+	r.world = outrunRig{r}
+	onChain := with(r.spec(0, "trade", 2, 1), func(s *order.Spec) { s.Preconditions = []order.Condition{r.cellIs(0)} })
+	leftOut := with(r.spec(0, "trade", 3, 1), func(s *order.Spec) { s.Preconditions = []order.Condition{enforced(r.cellIs(0))} })
+	if r.expectSigned(r.carry(onChain, leftOut), 1); r.verdicts[2].Served != r.head.Number {
+		t.Errorf("it says %+v", r.verdicts[2])
+	}
+}

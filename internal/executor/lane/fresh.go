@@ -81,7 +81,7 @@ func (l *Lane) staleness(j *job, c *check.Check, result *check.Result, told chai
 }
 
 // predates reports whether a block may lack a change that an order's client had seen. Past max_head_age no current block does.
-// The guard needs no such rule, since it reads a member's conditions again.
+// The guard needs no such rule, since it reads a member's conditions again, but for those that are enforced.
 func (l *Lane) predates(block uint64, item *wire.Item) bool {
 	spec := item.Spec
 	if len(spec.Preconditions) == 0 && spec.Trigger == nil || item.Came == 0 || l.stamp.Wall > item.Came.Add(l.cfg.Profile.MaxHeadAge+time.Second) {

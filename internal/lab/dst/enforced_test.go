@@ -98,6 +98,16 @@ func TestAnEnforcedCondition(t *testing.T) {
 		w.fails(order.PreconditionFailed, taken)
 		require(len(w.signatures) == 0, "something was signed")
 	})
+	onEitherRoute(t, "is read on no block from before its order", func(w *world, c *modelChain) { // Bug 600.
+		w.threeEndpoints(c)
+		for _, n := range c.nodes {
+			n.lag = 4 * blockTime
+		}
+		w.run(3 * time.Second)
+		c.price = -1
+		w.run(2 * blockTime)
+		w.failsItsPreconditionUnsigned(c, w.atLeast(c, 0))
+	})
 	throughGuard(t, "fails its order if it reverts", func(w *world, c *modelChain) {
 		spec := w.newOrder(c, 0)
 		spec.Preconditions, c.price = []order.Condition{isOpen(), *priceIs(order.Lt, 0)}, -1
@@ -107,7 +117,7 @@ func TestAnEnforcedCondition(t *testing.T) {
 		w.fails(order.PreconditionFailed, spec)
 	})
 	throughGuard(t, "that turns false once signed is a revert, and costs no other a try", func(w *world, c *modelChain) {
-		lapsing, other := w.atLeast(c, 0), w.newOrder(c, 0)
+		lapsing, other := w.atLeast(c, 0), w.atLeast(c, -5)
 		w.together(c, lapsing, other)
 		c.price, c.shunned = -1, nil
 		w.fails(order.Reverted, lapsing)
@@ -122,7 +132,7 @@ func TestAnEnforcedCondition(t *testing.T) {
 		require(w.attempts(spec) > 1, "it was not bumped")
 	})
 	throughGuard(t, "keeps its carrier from a bump while it is false, at no cost to the others", func(w *world, c *modelChain) {
-		lapsing, other := w.atLeast(c, 0), w.newOrder(c, 0)
+		lapsing, other := w.atLeast(c, 0), w.atLeast(c, -5)
 		w.together(c, lapsing, other)
 		c.price = -1
 		w.run(2 * blockTime)
