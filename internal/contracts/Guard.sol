@@ -77,6 +77,8 @@ contract Guard is Calls {
         uint256 tried;
         uint256 failed;
         uint256 raise;
+        /// The gas that the last member's call was given.
+        uint256 given;
     }
 
     constructor(address firstOwner, address[] memory keepers) {
@@ -105,7 +107,7 @@ contract Guard is Calls {
         if (!isKeeper[msg.sender]) revert NotAllowed();
         if (busy) revert Reentered();
         busy = true;
-        Run memory run = Run(msg.value, 0, 0, number(RAISE, 4));
+        Run memory run = Run(msg.value, 0, 0, number(RAISE, 4), 0);
         assembly ("memory-safe") {
             log0(0, 0)
         }
@@ -140,15 +142,17 @@ contract Guard is Calls {
                 if (setOf(ties) != 0) use(setOf(ties));
             }
             uint256 gasUsed = report(record, outcome, index, gasBefore);
-            run.raise += spared(number(member + USES, 4) >> 1, outcome, gasUsed);
+            run.raise += spared(number(member + USES, 4) >> 1, outcome, gasUsed, run.given);
         }
     }
 
-    /// Returns how much of its simulated work a member or an update may have left undone.
-    function spared(uint256 uses, Outcome outcome, uint256 gasUsed) private pure returns (uint256) {
+    /// Returns how much of its simulated work a member or an update may have left undone. One that has used
+    /// over half of what its limit had to spare may have run out of gas, undone its work and swallowed that.
+    function spared(uint256 uses, Outcome outcome, uint256 gasUsed, uint256 limit) private pure returns (uint256) {
         unchecked {
             if (outcome != Outcome.Succeeded) return uses;
-            return uses > gasUsed ? uses - gasUsed : 0;
+            if (uses >= gasUsed) return uses - gasUsed;
+            return 2 * gasUsed > uses + limit ? uses : 0;
         }
     }
 
@@ -187,7 +191,7 @@ contract Guard is Calls {
                 if (outcome == Outcome.NotReached) return outcome;
                 uint256 uses = number(at + UPDATE_USES, 4) >> 1;
                 if (uses > run.raise) revert Malformed();
-                run.raise -= uses - spared(uses, outcome, gasUsed);
+                run.raise -= uses - spared(uses, outcome, gasUsed, number(at + UPDATE_CALL + 20, 4));
                 run.tried |= 1 << i;
                 if (outcome == Outcome.Succeeded) run.unspent -= value;
                 else run.failed |= 1 << i;
@@ -211,6 +215,7 @@ contract Guard is Calls {
             uint256 callAt = pastShort(at);
             bool hasPostconditions = past(callAt) < end;
             uint256 raise = (number(member + USES, 4) & 1) * run.raise;
+            run.given = number(callAt + 20, 4) + raise;
             (outcome, index) = hasPostconditions ? inOwnFrame(at, end, raise) : (act(callAt, value, raise, reserve()), 0);
             if (outcome == Outcome.Succeeded) run.unspent -= value;
         }

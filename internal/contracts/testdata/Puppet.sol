@@ -62,6 +62,8 @@ contract Puppet {
 
     function accrueAndTrade(uint256 cell, uint256 market, uint256 excused) external {
         accrue(market, excused);
+        while (cells[cell] == type(uint256).max) {} // It has become too dear.
+        require(cells[cell] != 1); // Its price has moved.
         cells[cell]++;
     }
 

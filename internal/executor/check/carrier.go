@@ -168,7 +168,7 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
-	estimate := p.Uses
+	estimate, updatesAlone := p.Uses, uint64(0)
 	at, ranAlone := c.alone[place]
 	if ranAlone {
 		alone := at.asRun(&answers[at.query])
@@ -181,9 +181,15 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 			return
 		}
 		estimate = max(estimate, alone.Runs[0].GasUsed)
+		for _, gas := range at.updateGas(&answers[at.query]) {
+			updatesAlone += gas
+		}
 	}
 	if !c.terms.roomy(p, p.member.Call.Gas) {
 		p.forgoRaise()
+	}
+	if !p.raisable && c.terms.Manifest.Layout == contracts.Second { // Its updates may leave it their work too.
+		estimate += updatesAlone
 	}
 	// A limit of its own was chosen to save gas, and stays.
 	roomy := p.Spec.MaxFee.IsZero() || !p.OwnGas && p.member.Call.Gas >= c.terms.Modest() && c.terms.roomy(p, p.member.Call.Gas)

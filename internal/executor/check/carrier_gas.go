@@ -129,7 +129,7 @@ func (c *Carriage) need(members []Passage) uint64 {
 	}
 	size := uint64(c.Manifest.Layout.Bytes() + whole.bytes)
 	// What is spared pays for a raise. That leaves the raise with which the carrier begins, and that for members which fail as they did here.
-	kept, unpaid := uint64(0), c.leftOut(members)+updatesUse(members)
+	kept, unpaid := uint64(0), c.openingRaise(members)+updatesUse(members)
 	for i := range members {
 		m := &members[i]
 		for _, supply := range load.add(m.Rider) {

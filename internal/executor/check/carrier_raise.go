@@ -55,11 +55,11 @@ func (c *Carriage) boundRaises(members []Passage) {
 	if c.Manifest.Layout != contracts.Second {
 		return
 	}
-	updates, failedBehind := updatesUse(members), uint64(0)
+	begins, failedBehind := updatesUse(members)+undone(members, func(p *Passage) bool { return p.Spec.GasLimit == 0 }), uint64(0)
 	for i := len(members) - 1; i >= 0; i-- {
 		m := &members[i]
 		if m.Spec.GasLimit == 0 {
-			m.Raise, m.raisable = m.before+updates+min(failedBehind, c.Generous()), true
+			m.Raise, m.raisable = m.before+begins+min(failedBehind, c.Generous()), true
 		}
 		if !m.trace.ran {
 			failedBehind += m.Uses
@@ -98,6 +98,30 @@ func (c *Carriage) leftOut(members []Passage) uint64 {
 	return min(gas, c.Generous())
 }
 
+// undone returns the most that a raisable member's limit lacks for the whole work of any one member or update ahead of it.
+// A venue may undo that work and swallow the cause, and the guard then sees a success that used its gas.
+func undone(members []Passage, raisable func(*Passage) bool) (lack uint64) {
+	var heaviest uint64
+	for i := range members {
+		m := &members[i]
+		for _, gas := range m.updateGas {
+			heaviest = max(heaviest, gas)
+		}
+		if wants := (heaviest + m.Uses) / 4 * 5; raisable(m) && heaviest > 0 {
+			lack = max(lack, wants-min(m.member.Call.Gas, wants))
+		}
+		if m.trace.ran {
+			heaviest = max(heaviest, m.Uses)
+		}
+	}
+	return lack
+}
+
+// openingRaise returns the raise with which a carrier of some members begins, beside the use of its updates.
+func (c *Carriage) openingRaise(members []Passage) uint64 {
+	return c.leftOut(members) + undone(members, func(p *Passage) bool { return p.raisable })
+}
+
 // ManifestOf returns that of a carrier whose members have passed together, without prices and new tickets, and their specs.
 func (c *Carriage) ManifestOf(members []Passage) (manifest order.Manifest, specs []*order.Spec) {
 	manifest, specs = c.Manifest, make([]*order.Spec, len(members))
@@ -109,7 +133,7 @@ func (c *Carriage) ManifestOf(members []Passage) (manifest order.Manifest, specs
 	}
 	manifest.Supplies = manifest.SuppliesOf(specs...)
 	if manifest.Layout == contracts.Second {
-		manifest.Raise = c.leftOut(members)
+		manifest.Raise = c.openingRaise(members)
 		uses := updateUses(members)
 		for i := range manifest.Supplies {
 			manifest.Supplies[i].Uses = uses[manifest.Supplies[i].Feed]

@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"flag"
 	"math/big"
 	"math/rand/v2"
 	"strconv"
@@ -20,6 +21,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
+
+var quietSeeds = flag.Uint("quiet-seeds", 40, "how many carriers meet a venue that swallows a lack of gas")
 
 func cellOfPuppet(cell int64) common.Hash {
 	return crypto.Keccak256Hash(common.BigToHash(big.NewInt(cell)).Bytes(), make([]byte, common.HashLength))
@@ -72,12 +75,13 @@ func (v quietVenue) draw() (specs []*order.Spec) {
 		if v.IntN(3) == 0 {
 			spec.Postconditions = isZero(base + cellPostcondition)
 		}
+		if v.IntN(3) == 0 {
+			spec.Append = &order.Feed{Source: strconv.Itoa(int(market))}
+		}
 		switch v.IntN(8) {
 		case 0:
 			spec.GasLimit = 3_000_000
-		case 1, 2:
-			spec.Append = &order.Feed{Source: strconv.Itoa(int(market))}
-		case 3, 4: // From one that only pays for a run alone to one that pays for any raise.
+		case 1, 2, 3: // From one that only pays for a run alone to one that pays for any raise.
 			payingAtMost(params.Ether / 10_000 << v.IntN(5))(spec)
 		}
 		specs = append(specs, spec)
@@ -109,6 +113,8 @@ func (v quietVenue) mine(tx *wire.Unsigned, data []byte) (traded, cheated int) {
 	for _, m := range tx.Manifest.Members {
 		if v.IntN(2) == 0 {
 			v.setCell(onChain, baseOf(m.Order)+1+v.Int64N(cellsEach-1), 1)
+		} else if v.IntN(3) == 0 { // Its own trade takes all its gas, or reverts. So it succeeds, and the market's work is undone.
+			onChain.SetState(v.puppet, cellOfPuppet(baseOf(m.Order)+cellTraded), []common.Hash{common.MaxHash, {31: 1}}[v.IntN(2)])
 		}
 	}
 	onChain.Finalise(params.Rules{IsEIP158: true})
@@ -131,7 +137,7 @@ func (v quietVenue) mine(tx *wire.Unsigned, data []byte) (traded, cheated int) {
 func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T) {
 	t.Parallel()
 	var traded, cheatedUnraised, updates int
-	for seed := range uint64(40) {
+	for seed := range uint64(*quietSeeds) {
 		v := quietVenue{newGuardRig(t), rand.New(rand.NewPCG(seed, 0))}
 		v.alter = func(q *chain.Query, a *chain.Answer) {
 			if v.answer(q, a); q.Kind == chain.Fetch {

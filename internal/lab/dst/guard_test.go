@@ -242,14 +242,22 @@ func (c *carriage) serve(m *carried.Member) (record carried.Record, met market) 
 		c.use(m.Set)
 	}
 	record.Mark, record.GasUsed = m.Mark, before-c.gas
-	c.raise += m.Call.Uses - workDone(&m.Call, record.Outcome, record.GasUsed)
+	c.raise += m.Call.Uses - c.workDone(&m.Call, record.Outcome, record.GasUsed)
 	c.spend(memberGas/2 + memberByteGas*uint64(len(record.Data)))
 	return record, met
 }
 
+func (c *carriage) limit(call *carried.Call) uint64 {
+	if call.Raisable {
+		return call.Gas + c.raise
+	}
+	return call.Gas
+}
+
 // workDone returns how much of its simulated work a call is taken to have done.
-func workDone(call *carried.Call, outcome carried.Outcome, used uint64) uint64 {
-	if outcome != carried.Succeeded {
+func (c *carriage) workDone(call *carried.Call, outcome carried.Outcome, used uint64) uint64 {
+	mayHaveRunOut := used > call.Uses && 2*used > call.Uses+c.limit(call)
+	if outcome != carried.Succeeded || mayHaveRunOut {
 		return 0
 	}
 	return min(call.Uses, used)
@@ -289,7 +297,7 @@ func (c *carriage) update(needs uint64) (outcome carried.Outcome) {
 			before := c.gas
 			c.updated[i] = c.act(&c.Updates[i], c.Reserve)
 			c.records = append(c.records, carried.Record{Outcome: c.updated[i], OfUpdate: true, Index: uint64(i), GasUsed: before - c.gas})
-			c.raise -= workDone(&c.Updates[i], c.updated[i], before-c.gas)
+			c.raise -= c.workDone(&c.Updates[i], c.updated[i], before-c.gas)
 			c.spend(memberGas)
 		}
 		if c.updated[i] == carried.NotReached {
@@ -359,10 +367,8 @@ func (c *carriage) affords(call *carried.Call, reserve uint64) bool {
 }
 
 func (c *carriage) act(call *carried.Call, reserve uint64) carried.Outcome {
-	if call.Raisable {
-		call = new(*call)
-		call.Gas += c.raise
-	}
+	call = new(*call)
+	call.Gas = c.limit(call)
 	value := call.Value.Big().Uint64()
 	c.reverted = c.reverted || value > c.unspent
 	switch {
