@@ -461,6 +461,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [581](bug-581-past-a-used-key.md) | Two more ways past a used key |
 | [582](bug-582-one-nodes-cap.md) | One node's cap is charged to a sound order |
 | [591](bug-591-elections-prolong-a-refused-order.md) | Elections keep a refused order with `append` alive |
+| [592, 593](bug-592-work-left-by-a-success.md) | A success left its shared work to a member that lacked the gas for it |
 | [600](bug-600-enforced-on-an-old-block.md) | An enforced condition was checked on a block from before its order |
 | [608](bug-608-a-firing-deposes-the-leader.md) | A move that fires 100,000 stops deposes the leader |
 | [609](bug-609-an-election-ends-the-alarm.md) | An election ends the alarm of a halted venue |

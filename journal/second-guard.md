@@ -22,8 +22,7 @@ Gas that was spared pays for it, so the carrier's own limit hardly grows. Where 
 
 The guards have different selectors, so each refuses the other's carriers, and a signer can tell the layout from the bytes alone.
 
-**What the raise does not cover.** A member ahead that leaves shared work undone, and uses as much more on something else, raises nothing. A run alone would have covered that.
-It is left to the margin, like any other change between a check and its block: a limit is 1,000,000 unless the call needs more or has a tight `max_fee`.
+**A success is not always work done.** As first built, the raise missed a member whose venue undid its work and swallowed the cause. [Bug 592](bug-592-work-left-by-a-success.md) has the two rules that were added, and what is left.
 
 ## Why a tenth with a `max_fee` cost 20 s
 
@@ -33,9 +32,65 @@ A member that ran and is left out [sends all behind it back](bug-224-dropped-mem
 Now a `max_fee` that covers the usual limit at eight times today's price, or at the chain's ceiling, is treated as none. That holds under both guards.
 If it covers the raise only near the head of a carrier, the order is seated there. One that cannot pay for a raise runs alone as before, and still shares a carrier.
 
+## Hiding the two runs
+
+Both runs of the gas trial stay, on two endpoints. `R2` on Base lands 1,100 orders a second, so they take 720M gas a second, of the 1,500M that three providers run.
+With the second guard alone it took 14 to 18 s. A trace showed why: the first wave asked for a second's gas at once, its checks ran late, and each late check was hedged, repeated and given to the third endpoint. Nothing was signed for three seconds.
+
+Each row has seeds B, A and C: the p99 in seconds, and calls an order. Eight runs went side by side on 32 cores, with the floor at 10.5 to 10.7 s. In seed B's round the host withheld 91 s of CPU.
+*Window* is [the leader's pacing](pacing-carriers.md), in an early form. *Patient* is no hedge or repeat for two thirds of a check's time. *Frames* is both runs in one call. *Spread* is any two endpoints of three.
+
+| | p99 | Calls |
+|---|---|---|
+| None | 14.7, 14.0, 13.9 | 0.73, 0.62, 0.66 |
+| Window | 17.1, 14.3, 14.5 | 0.60, 0.42, 0.49 |
+| Window, frames | 13.7, 15.7, 16.7 | 0.38, 0.39, 0.47 |
+| Window, spread | 13.3, 12.9, 13.7 | 0.41, 0.38, 0.41 |
+| Window, patient | 12.5, 12.3, 11.3 | 0.34, 0.35, 0.34 |
+| Frames, patient | 16.4, 13.9, 13.9 | 0.62, 0.49, 0.48 |
+| Window, frames, patient | 12.5, 11.3, 11.5 | 0.28, 0.24, 0.29 |
+| All four | 12.5, 11.9, 11.3 | 0.30, 0.25, 0.28 |
+
+So time needs both the window and patience, and frames only save calls: about 0.07 an order. The run of 16.4 s also had 2,048 further transactions and as many of the audit's violations. Its logs were not kept, and it did not recur.
+
+**Spreading was tried, dropped and taken up again.** It showed no gain above, so 203f51f4 was undone. Another engineer, a model, then saw that the far provider was dropped as too slow once a carrier added its 36 ms, so that little had been spread.
+Worse, when two providers were slow none was chosen, and all three were asked, hedged and asked again: 6.4 runs for each check. Now a large carrier turns to another endpoint only if one has answered in time. If none has, all are busy.
+
+| `R2` with an enforced condition, seeds A and C | p99 | Calls | Orders checked in vain |
+|---|---|---|---|
+| That rule, only for endpoints known to be far | 10.2, 9.9 | 0.25, 0.34 | 364, 343 |
+| For any | 9.5, 9.8 | 0.18, 0.32 | 115, 181 |
+| And spread, as it now is | 9.7, 9.7 | 0.17, 0.31 | 47, 86 |
+
+Seed B took 15 to 16 s in all three, in a round in which the host withheld 178 s of CPU. Distance is no guide at first, because the benchmark's providers are near until just before the price moves. The cost is one lost check, where both chosen endpoints stall.
+
+**Frames** is a contract that a state override installs and lists as a keeper. A function of the guard would have needed no override, but would be deployed for ever. Code at the keeper's address is [bug 28](bug-28-bundles.md).
+A test on go-ethereum shows a venue the same sender, origin, price, gas and storage either way. A carrier with a value goes apart, since its run also tests the refund. So do all runs for a minute, once an endpoint has failed one.
+
+**Checking further ahead** matters only on Nitro, whose full blocks come twice as often. The leader had 128M gas under way, which lasted 0.67 s at 190M a second, and the checks were idle.
+It now allows twice as much while a second has more blocks than the block time allows. Seeds A and C went from 10.6 and 10.1 s to 8.9 and 8.5 s by that alone. It also made the collapse above likely, which is how that was found.
+
+## Calls
+
+An endpoint's cap on gas was proven for 10 s, so on Ethereum each check had a probe: 0.08 calls an order. A proof now lasts 55 s, and ends at once if a run leaves members unreached.
+That also mended what an independent tester, a model, found: one endpoint's falling cap had held all guarded orders for 10 s, and now does for 0.4 s.
+
+## The guard's own gas
+
+A member with two conditions costs about 8,400 gas of `R2`'s 161,000: 2,300 for calldata, 860 for its record, 500 for its ticket, and the rest for the guard's code. The raise and the opening record added 239 gas a member in a batch of 40.
+
+| Saving | Gas a member | Verdict |
+|---|---|---|
+| No look at a set or a prerequisite that is absent | 150 | Kept |
+| Numbers in place of an enum, which the compiler checks at each use | 210 | Measured, and not kept: 0.13% for untyped outcomes in code that holds funds |
+| Packing: a table of addresses, and a shared series and time | About 900, by arithmetic | Not built. It is 0.6%, for a third layout in two decoders. |
+
+Packing would also save 75 of a member's 460 bytes, and Arbitrum closes a block at 95,000. So I measured its upper bound, on a model with ten times the bytes: 17.1, 16.5 and 17.1 s, against 17.6, 16.8 and 17.0 s.
+
 ## Evidence
 
 - `TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain` has the lane check and sign 40 random carriers on the guard's bytecode, with updates, postconditions, stated limits and all sizes of `max_fee`.
-  Each is run on eight states in which any members are skipped, revert, are undone or are cheaper, and any updates are cheaper. The venue swallows a lack of gas. The same carriers without the raise must show members that succeed with no trade.
+  Each is run on eight states in which any members are skipped, revert, are undone, are cheaper or fail unseen, and any updates are cheaper. The venue swallows a lack of gas. The same carriers without the raise must show members that succeed with no trade.
+  It also fails without the updates' use, without the runs alone, or if a member that cannot pay for the raise is signed without one.
 - The raise is exact to the gas on go-ethereum, under Amsterdam's rules and on anvil, in a frame too.
 - The simulation has both guards, the first in a quarter of its seeds, and holds its model against both bytecodes. `model/guard.pml` has no gas, and did not change.
