@@ -29,7 +29,8 @@ A lane has only a carrier's calldata, which lacks the conditions and may lack th
 
 If a condition is false there, the carrier is not bumped. After 5 s it gets a no-op, as `delayed`, which costs no member a try. A member that the guard would skip anyway does not count, so an order's own success in another carrier stops no bump.
 
-A plain call is also checked before it is sent again. A carrier is not: that adds no signature, and one position that a rival has taken would hold up sixty others.
+The same holds before a late first broadcast, and before a resend. I first spared those the reading, since they add no signature, and one position that a rival has taken then holds up sixty others.
+But the guarantees promise that check, and [bug 600](bug-600-enforced-on-an-old-block.md) showed what comes of differences from a plain order.
 
 ## What it means elsewhere
 

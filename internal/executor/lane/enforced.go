@@ -7,30 +7,34 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 )
 
-// The guard does not read a member's enforced conditions on chain, so a carrier is signed again only if they hold. If one stays
-// false, the carrier gets its no-op, which costs no member a try. A mere resend needs no reading: it adds no signature, and
-// one such member would hold up all the others.
+// The guard does not read a member's enforced conditions on chain. So a carrier, like a plain call, is bumped or sent on a new check
+// only if they hold. If one stays false, the carrier gets its no-op, which costs no member a try.
 
-// planEnforced makes a recheck read those conditions, if its carrier has any and is to be bumped or has been barred.
+// planEnforced makes a recheck read those conditions, if its carrier has any.
 func (l *Lane) planEnforced(j *job, c *repairCase) (planned bool) {
 	if !c.Order.IsCarrier() || c.Order.Manifest.EnforcedReading == nil {
-		return false
-	}
-	if c.onlyToResend = !c.bump && c.Barred == nil; c.onlyToResend {
 		return false
 	}
 	c.check = new(j.plan.SignedCarrier(l.suppliedCarriage(&j.head, &fetching{}), l.state.ID.Signer, c.Order, c.Call().Fees.Gas))
 	return true
 }
 
-// isOutdated holds a member that has passed to the blocks that a plain order's check must reach, if it has an enforced condition.
-// It gives the verdict on one that falls short.
+// isOutdated reports whether a member with an enforced condition has passed on too old a block, and then gives the verdict on it.
+// Unlike a plain order, it may miss the blocks that come within max_check_age. A quick chain would have most carriers checked twice.
 func (c *carrying) isOutdated(p *check.Passage) bool {
 	if !p.Spec.Enforces() {
 		return false
 	}
+	served := chain.Served{Block: p.Served, Shown: p.Shown}
+	if c.job.known {
+		served = cmp.Or(served, c.job.served)
+	}
+	// One block is left, since none would mean that no endpoint has said.
+	lately := func(block uint64) uint64 {
+		return block - min(uint64(c.cfg.MaxCheckAge/c.cfg.Profile.BlockTime), max(block, 1)-1)
+	}
 	readsState := new(check.Check)
-	switch why := c.staleness(c.job, readsState, &p.Result, chain.Served{Block: p.Served, Shown: p.Shown}); {
+	switch why := c.staleness(c.job, readsState, &p.Result, chain.Served{Block: lately(served.Block), Shown: lately(served.Shown)}); {
 	case why != "":
 		c.batch.verdicts = append(c.batch.verdicts, c.job.again(p.Item, 0, why))
 	case c.predates(cmp.Or(p.Result.Agreed, c.job.head.BlockRef).Number, p.Item):

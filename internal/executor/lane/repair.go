@@ -64,8 +64,6 @@ type repairCase struct {
 	retrial  retrial
 	// bump means that the call is to be signed again, and not only sent again.
 	bump bool
-	// onlyToResend means that check leaves out what a signature would need.
-	onlyToResend bool
 	// routine means that the call is only to be bumped, and that a node took its last attempt.
 	routine bool
 	// fired means that check leaves out the trigger.
@@ -225,7 +223,7 @@ func (l *Lane) remedy(j *job, c repairCase, answers []chain.Answer, view *slot.V
 	action := slot.Decide(&s.Slot, &l.line, view)
 	tx = wire.Unsigned{Order: o.ID, Revision: o.Spec.Revision, Nonce: o.Nonce, Position: len(o.Attempts), Fees: action.Fees}
 	switch {
-	case action.Verb == slot.Replace && passed && !c.onlyToResend && !l.repair.patient && (borneOut || l.mayBump(j, c.check, &result)):
+	case action.Verb == slot.Replace && passed && !l.repair.patient && (borneOut || l.mayBump(j, c.check, &result)):
 		tx.Kind, tx.Call, tx.Agreed = order.FeeBump, o.Call(), result.Agreed
 		if call := o.DearestCall(); o.IsCarrier() {
 			tx.Replaces = &wire.Replaced{Fees: call.Fees, Signature: call.Signature, Mark: call.Mark}
