@@ -64,6 +64,9 @@ func (w *gasWindow) handed(b *batch) {
 // finished takes a batch whose checks took this long, of the limit. One that was quick and signed nothing shows no time.
 func (w *gasWindow) finished(b *batch, took, limit time.Duration) {
 	used := w.out / w.most()
+	if math.IsInf(w.most(), 1) { // Load can make own nodes look distant, and the window then begins above what they have taken.
+		w.size = max(w.size, 2*w.out, firstGasWindow)
+	}
 	if w.out -= b.simulated; w.out < 1 { // Rounding must leave nothing behind.
 		w.out = 0
 	}

@@ -68,4 +68,11 @@ func TestNoGasWindowBindsOwnNodes(t *testing.T) {
 	if w.finished(b, b.took, time.Second); !math.IsInf(w.most(), 1) {
 		t.Errorf("it is %.0f", w.most())
 	}
+	w.out = 10 * firstGasWindow
+	for !w.isFull() && w.base < 2*distantBatch {
+		w.finished(&batch{took: 3 * distantBatch}, 3*distantBatch, time.Second)
+	}
+	if w.isFull() {
+		t.Errorf("once they look distant it is %.0f, and they had taken %.0f", w.most(), w.out)
+	}
 }
