@@ -378,3 +378,24 @@ func TestARunThatIsNoLongerOwedGetsANoopInPlaceOfItsBump(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExpiryThatMovesWithTimeCostsNoBumpAndNoPause(t *testing.T) {
+	runWatched(t, func(r *guardRig) {
+		inAMinute := func(s *order.Spec) { s.ExpiresAt = r.now.Add(time.Minute) }
+		for number := range uint64(4) {
+			r.pass(61 * time.Second)
+			r.answer(owes(1, 0, "", inAMinute))
+			r.expectSubject(1, order.Armed, number+1)
+		}
+		must.Do(r, r.try(laneA, noGuard, runKey(1, 4)))
+		for range 4 {
+			r.pass(time.Second)
+			r.include()
+			r.answer(owes(1, 0, "", inAMinute))
+			must.Do(r, r.replace(order.Slot{Lane: laneA}, order.FeeBump))
+		}
+		if r.answer(owes(1, 0, "other", inAMinute)); r.replace(order.Slot{Lane: laneA}, order.FeeBump) == nil {
+			r.Fatal("it is bumped on other terms")
+		}
+	})
+}

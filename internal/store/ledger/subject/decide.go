@@ -148,6 +148,9 @@ func (p *Plan) leave(on Occasion, world World) {
 	for i := range p.Record.Open {
 		run := &p.Record.Open[i]
 		keepsVersion := on.Kind == wire.OwesOrder && run.Version == on.Version
+		if keepsVersion && run.Terms != on.Terms && onlyExtends(on.Spec, world.Run(run.ID)) {
+			run.Terms = on.Terms
+		}
 		note(&run.Left, !keepsVersion)
 		note(&run.Disowned, !keepsVersion || run.Terms != on.Terms)
 		if run.overstays(world) {
@@ -156,6 +159,16 @@ func (p *Plan) leave(on Occasion, world World) {
 	}
 	for p.cancelFirst(world, func(run Run) bool { return run.Left != (order.BlockRef{}) && world.Final(run.Left) }) {
 	}
+}
+
+// onlyExtends reports whether an answer's order is what a run has been signed for, but for a later expiry. That call is still owed.
+func onlyExtends(owed *order.Spec, o *order.Order) bool {
+	if !o.HasSlot() || o.Spec.ExpiresAt == 0 || owed.ExpiresAt < o.Spec.ExpiresAt {
+		return false
+	}
+	same := *owed
+	same.Key, same.Revision, same.MinBlock, same.ExpiresAt = o.Spec.Key, o.Spec.Revision, o.Spec.MinBlock, o.Spec.ExpiresAt
+	return same.Equal(o.Spec)
 }
 
 // cancelFirst cancels the oldest chosen run that is unsigned, and reports whether there was one.

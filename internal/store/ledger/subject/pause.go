@@ -16,6 +16,8 @@ const (
 	// A run that fails unsigned costs only a key and a check, so its pauses are short. They begin with a version's second failure.
 	firstFailurePause   = time.Second
 	longestFailurePause = 5 * time.Minute
+	// One that expires after longLife has paced itself, and its subject should not go unarmed for that.
+	longLife = 30 * time.Second
 )
 
 // countEnd takes a run that has ended.
@@ -26,6 +28,7 @@ func (r *Record) countEnd(run Run, o *order.Order) {
 		r.Successes, r.Failures, r.Reverts = append(r.Successes, o.EndedAt), 0, 0
 	case o.Failure.Reason == order.Reverted:
 		r.Reverts++
+	case o.Failure.Reason == order.Expired && o.EndedAt.Sub(o.AcceptedAt) >= longLife:
 	case run.Version == r.Version:
 		r.Failures++
 	}
