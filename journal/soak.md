@@ -227,6 +227,9 @@ Each rule has a planted violation in `watches_test.go`. Suspensions and the move
 It counted every mined call as an effect, which had been true while no call reverted on chain and went again. A member that reverts behind others is tried again at the head, as the manual says.
 The judge now passes over such a revert, but only behind another member, and only at prices at which the exchange does refuse that call. It then passed the same record, with 104 of them.
 
+Two more runs of that size then passed both judges at the first try: from 713c57ee through the upgrade, with seed 2 and 123,400 orders, and with `--guard`, seed 3 and 123,540. No watched stop waited over 7 s in the three.
+All are a seventh of a soak's length at a fifth of its rate.
+
 **A lost carrier.** A `--guard` soak with seed 41405294 had 388,832 orders, 137 faults and a clean audit. Its judge found one untrue `delayed`. That try had been given up 0.9 s before the stores were lost, and its carrier was never sent.
 So neither the chain nor a journal showed a carrier, and the judge held the try to the rules for plain ones. The record now keeps whether the client was shown the try in a carrier, or as still open, which only a carried one can be.
 A lost plain try with no call still fails. That run's record lacks the field, so it could not be judged again.

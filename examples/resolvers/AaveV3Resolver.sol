@@ -79,13 +79,20 @@ contract AaveV3Resolver is IResolver {
         if (debt.worth == 0 || collateral.worth == 0) return (false, 0, order);
 
         // The pool lowers an amount that is more than may be liquidated.
-        uint256 amount = debt.worth > mostRepaid ? mostRepaid * debt.unit / debt.price : type(uint256).max;
+        uint256 amount = debt.worth > mostRepaid ? twoDigits(mostRepaid * debt.unit / debt.price) : type(uint256).max;
         order.to = address(pool);
         order.data = abi.encodeCall(pool.liquidationCall, (collateral.asset, debt.asset, user, amount, false));
         // The sixth word is the loan's health. The pool refuses to liquidate a healthy one.
         (order.trigger.to, order.trigger.data) = (address(pool), abi.encodeCall(pool.getUserAccountData, (user)));
         (order.trigger.word, order.trigger.op, order.trigger.value, order.trigger.enforced) = (5, Op.Lt, 1e18, true);
         return (true, version, order);
+    }
+
+    /// Rounds down. A signed run whose terms change is given up, so the amount must not follow each tick of the price.
+    function twoDigits(uint256 amount) private pure returns (uint256) {
+        uint256 scale = 1;
+        while (amount / scale >= 100) scale *= 10;
+        return amount / scale * scale;
     }
 
     /// Returns the holding that is worth more: one that is known, or the user's balance of a token that stands for an asset.
