@@ -45,3 +45,22 @@ But the guarantees promise that check, and [bug 600](bug-600-enforced-on-an-old-
 
 - `TestEnforcedConditionsChangeNoByteAndNoGasOfWhatIsSigned` has a lane check random carriers on the guard's bytecode, at a venue that swallows a lack of gas. With conditions that read the calls' own storage, it signs the very bytes and limits that it does without them.
 - The simulation's clients declare conditions in `TestEnforcedSeeds`. Its checker wants each left out, read before the first signature, and true at the block of each bump. The audit has the same three rules.
+
+## What it gains
+
+These are `R2`'s part `enforced`, as single runs on four cores of a busy machine. The target is half the ideal's p99, and half a second or a block.
+
+| | p99 | Target | Gas over the ideal's |
+|---|---|---|---|
+| Base, seed 3182555448, before [the first wave was paced](pacing-carriers.md) | 13.1 s | 9.9 | 0.47 |
+| With that | 10.7 and 12.3 s | | 0.45 |
+| With large checks spread over all three providers | 9.7 s | | 0.45 |
+| The same on seed 2727087124, whose market surges | 10.3 s | 9.9 | 0.45 |
+| Arbitrum, on that seed | 14.1 s | 14.1 | 0.45 |
+| Ethereum, three seeds at once | 72.0, 60.0 and 60.1 s | 72, 72 and 66 | 0.48 |
+
+An order's gas on Base falls from 161,400 to 136,700. On Aave's own bytecode it falls from 150,300 to 128,300, and `R7`'s p99 from 48.0 s to 40.1.
+
+Less gas fills a block with more orders, so the providers must check a sixth more of them in a second, with the reading besides. Two of them could not, and the third was passed over as too slow once a carrier's own gas had been added to its distance.
+
+`R9` and `R4` ran once on Base with the health enforced, and their audits were clean.

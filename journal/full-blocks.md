@@ -52,3 +52,22 @@ An order without a `gas_limit` gains nothing unless its own limit falls too, and
 
 **Cutting a slow block's carriers to add up to it lost.** I expected 93% of `R7`'s blocks, for 86%. It gave 79% and 50.1 s with small spare carriers behind, and 73% and 54.0 s without.
 The sum is an estimate. Whenever it was a little over, a large carrier stayed out, and the miner's order is not the one in which they were handed out. It could only ever serve a chain that nobody else uses.
+
+**Signing half a block ahead on slow blocks is not adopted.** On Ethereum without gas limits, our share of the first four blocks rose from 49.6 to 51.5 million, and one seed of three took 60 s for 72. Bumps doubled. `R7` took 48.1 s as before, and `R9` on Ethereum was level on two seeds.
+It is the most promising of these, but what it costs urgent orders in `R4` was not measured.
+
+## Small blocks
+
+A carrier costs up to 210,000 gas before any member, and is an eighth of a block. I tried 3 million, or a quarter of a smaller block.
+
+| `R7` with | An eighth: p99; gas an order | Larger: p99; gas an order |
+|---|---|---|
+| Blocks of 17 million, 1,500 orders | 34.0 s; 155,000 | 34.0 s; 152,000 |
+| Blocks of 10 million, 1,000 orders | 44.0 s; 164,000 | 44.0 s; 154,000 |
+
+What larger carriers save, they lose at the ends of blocks. The model agrees: from 8 to 24 million, no size beats an eighth by over 4%, and a quarter loses 5 to 17%. **The size stays.**
+
+## What remains
+
+`R7` is at 48.0 s, where its target is 46.6. Its blocks are 86% full: about 5% is the last carrier's headroom, and the rest is that only three lanes offer the miner a carrier.
+It takes 0.56 calls an order, for a target of 0.5. Over half are reads of blocks, since its providers push no heads.

@@ -142,6 +142,22 @@ func TestAnEnforcedCondition(t *testing.T) {
 		w.fails(order.PreconditionFailed, lapsing)
 		w.runsUncharged(other)
 	})
+	for name, price := range map[string]int64{"lets a lost carrier be sent again while it holds": 0, "keeps a lost carrier from being sent again while it is false": -1} {
+		throughGuard(t, name, func(w *world, c *modelChain) {
+			spec := w.atLeast(c, 0)
+			w.together(c, spec)
+			c.price = price
+			w.run(2 * blockTime)
+			c.emptyPools()
+			c.shunned = nil
+			w.restartExecutors()
+			if price == 0 {
+				w.runsWithoutNoop(spec)
+			} else {
+				w.fails(order.PreconditionFailed, spec)
+			}
+		})
+	}
 	throughGuard(t, "is missed by the checker nowhere", func(w *world, c *modelChain) {
 		spec := w.atLeast(c, 0)
 		w.together(c, spec)
