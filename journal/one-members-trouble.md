@@ -51,3 +51,17 @@ Keeping `DueAt` in the ledger would outlast an election, but would change a form
 ## A lane that moves
 
 A lane is also called stuck while one send is late. All its carriers were then sent again through other lanes, even those that only queued behind our own. Now they stay while blocks are taking the lane's slots. Its gain was not measured by itself.
+
+## Where `R9` stands
+
+With no gas limits and every default, single runs on four cores of a busy machine. None lost an order, and every audit passed. The target is 20% or a block over the floor, at 0.5 calls.
+
+| Chain | Seed | p99 | Floor | Calls an order | The release |
+|---|---|---|---|---|---|
+| Base | 3182555448 | 14.0 s | 12.5 s | 0.43 | 75.2 s and 6.9 |
+| Base | 41 | 14.3 s | 12.5 s | 0.46 | |
+| Base | 2727087124 | **15.3 s** | 12.5 s | 0.50 | 71.2 s and 6.5 |
+| Arbitrum | 918871146 | 19.3 s | 17.5 s | 0.35 | 62.5 s and 6.1 |
+| Ethereum | 3182555448 | 132 s | 120.5 s | **2.0** | 132 s and 23.7 |
+
+The first row is of an earlier build. On Base, the first check after each fall is signed about 0.4 s after its block, and the gas window then needs two rounds to open. The run that misses bumped 7,496 members' fees, where the first bumped 305. That, and Ethereum's calls, were not traced.
