@@ -469,3 +469,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [624](bug-624-a-fence-at-the-first-start.md) | An election during the first start sent a fence |
 | [632](bug-632-pools-read-while-a-key-waits.md) | A restart that waited for an operator read every pool meanwhile |
 | [633](bug-633-a-first-limit-lapses-at-once.md) | A quota that had just been learnt lapsed at once |
+| [640](bug-640-a-run-whose-data-moves.md) | A watch's run whose data moves gets a no-op in place of its bump |
