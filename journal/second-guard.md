@@ -87,6 +87,25 @@ A member with two conditions costs about 8,400 gas of `R2`'s 161,000: 2,300 for 
 
 Packing would also save 75 of a member's 460 bytes, and Arbitrum closes a block at 95,000. So I measured its upper bound, on a model with ten times the bytes: 17.1, 16.5 and 17.1 s, against 17.6, 16.8 and 17.0 s.
 
+## Where the time goes now
+
+These are 86e57830, with default orders, on a quiet machine of 32 AMD EPYC cores. Four runs went side by side, on eight cores each. Seeds are A, B and C. No order was lost, and every audit was clean.
+Version 7's figures are [its earlier ones](honest-benchmarks.md), on four cores, and were not run in turn with these.
+
+| Chain | p99, s | Floor | Calls an order | Version 7 | Target |
+|---|---|---|---|---|---|
+| Base | 11.25, 11.27, 11.27 | 10.5 to 10.7 | 0.19, 0.21, 0.23 | 64 to 68 s; 4.9 | Met |
+| Nitro | 7.69, 7.71, 7.84 | 7.75 to 7.88 | 0.19, 0.19, 0.22 | 59 to 62 s; 4.6 | Met |
+| Ethereum | 72.1, 60.1, 72.0 | 72.5, 60.5, 60.5 | 0.72, 0.59, 0.61 | 72 to 84 s; 7.8 | Met |
+| Arbitrum | 16.56, 16.83, 17.06 | 15.0, 15.25, 15.5 | 0.20, 0.19, 0.19 | 60 to 63 s; 4.6 | **Missed,** by 61, 60 and 11 ms |
+
+The checks no longer bind. What remains is the end of each block: a carrier needs room for its limit, which is its use and about 1,200,000 more. Arbitrum's blocks held 29.9M of 32M. Nitro admits a carrier while any gas is left, which is how it passes its floor.
+On Ethereum one unlucky carrier is 2% of the orders: an earlier run of seed A took 96 s, when its last two were mined a block apart. I did not trace that. Most of its calls are made whatever the load.
+
+One run each of 4386a7ee, on four cores of a busy machine: `R7` on Aave took 48.1 s at 0.56 calls, which misses its 46.6 s and 0.5, with blocks 74 to 94% full. `R4` on Base, seed C, took 11.9 s, and its urgent orders 1.34 s.
+
+With four cores a run, the simulated chain's own EVM is part of a check's time, and a host that withheld CPU gave 12 to 16 s on Base and Nitro.
+
 ## Evidence
 
 - `TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain` has the lane check and sign 40 random carriers on the guard's bytecode, with updates, postconditions, stated limits and all sizes of `max_fee`.
