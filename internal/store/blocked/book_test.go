@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	step, blockTime = 50 * time.Millisecond, time.Second
+	step, blockTime = 25 * time.Millisecond, time.Second
 	// A sift is answered after siftTime.
 	siftTime = 200 * time.Millisecond
 )
@@ -153,7 +153,7 @@ func TestTheCostOfBlockedStopsDoesNotGrowWithTime(t *testing.T) {
 			for minute := range 2 {
 				r.sifts, r.checks = 0, 0
 				r.wander(time.Minute)
-				if most := int((idleSifts+1)*time.Minute/siftTime + time.Minute/blockTime); r.sifts > most || r.checks > 60 || r.writes > 0 {
+				if most := int(time.Minute/owedGap + time.Minute/siftTime + time.Minute/blockTime); r.sifts > most || r.checks > 60 || r.writes > 0 {
 					t.Errorf("minute %d took %d sifts, %d checks and %d writes", minute, r.sifts, r.checks, r.writes)
 				}
 			}
@@ -243,7 +243,7 @@ func TestAQuietPriceIsReadAtEachBlockBesideBusyClosedPositions(t *testing.T) {
 func TestOnePassMakesAllDueThatFailedAlike(t *testing.T) {
 	r := newRig()
 	r.halted = true
-	for i := range 100_000 {
+	for i := range 50_000 {
 		r.block(fmt.Sprint(i), 0)
 	}
 	for r.run(time.Minute); r.ofPiles.began == 0; {

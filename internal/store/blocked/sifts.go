@@ -23,6 +23,8 @@ const (
 	siftsPart, idlePart, idleSifts = 5, 2, 4
 	// While other orders wait, a sift that wakes no stop is followed by a rest of restFactor times its time. So is the slow round, always.
 	restFactor = 3
+	// owedGap is the least time between two of those. Without a quota, a moving price would otherwise buy as many calls as the endpoints answer.
+	owedGap = 125 * time.Millisecond
 	// siftLost is when an answer is given up. One that told nothing is followed by a rest, which doubles from firstMissRest to lastMissRest.
 	siftLost, firstMissRest, lastMissRest = 5 * time.Second, 125 * time.Millisecond, 2 * time.Second
 	// A stop is opaque once mostMisses of its sifts in a row have found nothing of it. An outage makes few so, since only one sift is out meanwhile.
@@ -77,6 +79,8 @@ type sifts struct {
 	// paidAt is when the quotas will have paid for all so far. lastJob had the last.
 	paidAt  time.Duration
 	lastJob job
+	// owedAt is when the piles may next have one.
+	owedAt time.Duration
 	// Each job rests until its restUntil while other orders wait, and until its missedUntil in any case, which was for missedFor. turn counts its sifts.
 	restUntil, missedUntil, missedFor [jobs]time.Duration
 	turn                              [jobs]int
@@ -127,6 +131,9 @@ func (b *Book) Next(pace Pace) *Sift {
 				part = siftsPart
 			}
 			f.Turn, b.lastJob, b.paidAt = b.turn[f.job], f.job, pace.Now+time.Duration(part*wire.SiftCalls(len(f.stops)))*pace.CallTime
+			if f.job == siftOwed {
+				b.owedAt = pace.Now + owedGap
+			}
 			b.out = append(b.out, new(f))
 			return b.out[len(b.out)-1]
 		}
@@ -158,7 +165,7 @@ func (b *Book) mayAsk(j job, pace Pace) bool {
 			most--
 		}
 	}
-	rests := pace.Now < b.missedUntil[j] || pace.OrdersWait && j != readHot && pace.Now < b.restUntil[j]
+	rests := j == siftOwed && pace.Now < b.owedAt || pace.Now < b.missedUntil[j] || pace.OrdersWait && j != readHot && pace.Now < b.restUntil[j]
 	return most > 0 && pace.Now >= b.paidAt && !rests
 }
 
