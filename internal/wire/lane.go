@@ -184,6 +184,8 @@ type Item struct {
 	Measures bool
 	// Reached is unused from version 8, and keeps its place.
 	Reached uint64
+	// Blocked asks a cross-check for its verdict, whether that is a pass or a failure. It counts from version 8.
+	Blocked bool
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

@@ -53,9 +53,9 @@ type Sifted struct {
 
 // Glimpse is what one endpoint gave for a condition's call.
 type Glimpse struct {
-	// Valued is false if it gave no Value.
-	Valued bool
-	Value  uint256.Int
+	// Valued is false if it gave no Value. Reverted means that the call then reverted with a reason.
+	Valued, Reverted bool
+	Value            uint256.Int
 	// Behind means that it read an earlier block.
 	Behind bool
 }

@@ -3837,9 +3837,10 @@ func (z *Get) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Glimpse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Valued)
+	o = msgp.AppendBool(o, z.Reverted)
 	o, err = (*packedAmount)(&z.Value).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Value")
@@ -3861,6 +3862,14 @@ func (z *Glimpse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Valued, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Valued")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reverted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reverted")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3896,7 +3905,7 @@ func (z *Glimpse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Glimpse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize
+	s = 1 + msgp.BoolSize + msgp.BoolSize + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -4201,8 +4210,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -4258,6 +4267,7 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.LeftGuard)
 	o = msgp.AppendBool(o, z.Measures)
 	o = msgp.AppendUint64(o, z.Reached)
+	o = msgp.AppendBool(o, z.Blocked)
 	return
 }
 
@@ -4474,6 +4484,14 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Blocked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Blocked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4498,7 +4516,7 @@ func (z *Item) Msgsize() (s int) {
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize() + msgp.BoolSize + z.Came.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize() + msgp.BoolSize + z.Came.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
@@ -16241,15 +16259,11 @@ func (z *Sifted) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Block)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
 	for za0001 := range z.Probes {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendBool(o, z.Probes[za0001].Valued)
-		o, err = (*packedAmount)(&z.Probes[za0001].Value).MarshalMsg(o)
+		o, err = z.Probes[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Probes", za0001, "Value")
+			err = msgp.WrapError(err, "Probes", za0001)
 			return
 		}
-		o = msgp.AppendBool(o, z.Probes[za0001].Behind)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0002 := range z.Orders {
@@ -16319,63 +16333,29 @@ func (z *Sifted) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Probes = make([]Glimpse, zb0002)
 		}
 		for za0001 := range z.Probes {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Probes[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Probes", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Probes[za0001].Valued, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Probes", za0001, "Valued")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = (*packedAmount)(&z.Probes[za0001].Value).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Probes", za0001, "Value")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Probes[za0001].Behind, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Probes", za0001, "Behind")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Orders")
 			return
 		}
-		if zb0004 > z120873c7limitArrays {
+		if zb0003 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Orders) >= int(zb0004) {
-			z.Orders = (z.Orders)[:zb0004]
+		if cap(z.Orders) >= int(zb0003) {
+			z.Orders = (z.Orders)[:zb0003]
 		} else {
-			z.Orders = make([]Sifting, zb0004)
+			z.Orders = make([]Sifting, zb0003)
 		}
 		for za0002 := range z.Orders {
 			bts, err = z.Orders[za0002].UnmarshalMsg(bts)
@@ -16403,7 +16383,7 @@ func (z *Sifted) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Sifted) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Probes {
-		s += 1 + msgp.BoolSize + (*packedAmount)(&z.Probes[za0001].Value).Msgsize() + msgp.BoolSize
+		s += z.Probes[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Orders {
@@ -16419,15 +16399,11 @@ func (z *Sifting) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x94)
 	o = msgp.AppendUint8(o, uint8(z.Outcome))
 	o = msgp.AppendInt(o, z.Condition)
-	// array header, size 3
-	o = append(o, 0x93)
-	o = msgp.AppendBool(o, z.Glimpse.Valued)
-	o, err = (*packedAmount)(&z.Glimpse.Value).MarshalMsg(o)
+	o, err = z.Glimpse.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Glimpse", "Value")
+		err = msgp.WrapError(err, "Glimpse")
 		return
 	}
-	o = msgp.AppendBool(o, z.Glimpse.Behind)
 	o, err = z.Failure.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Failure")
@@ -16465,44 +16441,10 @@ func (z *Sifting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Glimpse.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Glimpse")
 			return
-		}
-		for zb0003 > 0 {
-			z.Glimpse.Valued, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Glimpse", "Valued")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			bts, err = (*packedAmount)(&z.Glimpse.Value).UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Glimpse", "Value")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			z.Glimpse.Behind, bts, err = msgp.ReadBoolBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Glimpse", "Behind")
-				return
-			}
-			if zb0003--; zb0003 == 0 {
-				break
-			}
-			for ; zb0003 > 0; zb0003-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -16529,7 +16471,7 @@ func (z *Sifting) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Sifting) Msgsize() (s int) {
-	s = 1 + msgp.Uint8Size + msgp.IntSize + 1 + msgp.BoolSize + (*packedAmount)(&z.Glimpse.Value).Msgsize() + msgp.BoolSize + z.Failure.Msgsize()
+	s = 1 + msgp.Uint8Size + msgp.IntSize + z.Glimpse.Msgsize() + z.Failure.Msgsize()
 	return
 }
 

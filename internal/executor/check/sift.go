@@ -24,7 +24,8 @@ func (p *Plan) View(probe *wire.SiftProbe) int {
 // Glimpse returns a probe's value from the answer to its View.
 func Glimpse(probe *order.Probe, answer *chain.Answer) wire.Glimpse {
 	word, lack := Word(probe, answer)
-	return wire.Glimpse{Valued: answer.Status == chain.Answered && lack == "", Value: word, Behind: answer.Behind}
+	reverted := answer.Status == chain.Reverted && answer.Limit == 0 && answer.RevertData != ""
+	return wire.Glimpse{Valued: answer.Status == chain.Answered && lack == "", Reverted: reverted, Value: word, Behind: answer.Behind}
 }
 
 // Sieve is the reads of one stop.
@@ -51,7 +52,7 @@ func (s *Sieve) Conditions(answers []chain.Answer) wire.Sifting {
 		answer := &answers[c.reads[i]]
 		glimpse, verdict := Glimpse(&c.conditionAt(i).Probe, answer), c.condition(i, answer)
 		switch {
-		case !glimpse.Valued:
+		case !glimpse.Valued && (!glimpse.Reverted || place == 0):
 			found.Outcome = min(found.Outcome, lacking(answer))
 		case !verdict.Passed:
 			return wire.Sifting{Outcome: wire.SiftUntrue, Condition: place, Glimpse: glimpse, Failure: verdict.Failure}

@@ -38,7 +38,7 @@ func (c *cause) alarms(began, now order.Time) bool {
 		return true
 	}
 	inRow := 0
-	c.stops.Ascend(&stop{since: max(c.signings.lastAt, began.Add(-alarmPatience)), order: &order.Order{}}, func(s *stop) bool {
+	c.stops.Ascend(&stop{since: max(c.called.signedAt, began.Add(-alarmPatience)), order: &order.Order{}}, func(s *stop) bool {
 		if s.since <= lasted {
 			inRow++
 		}

@@ -36,7 +36,7 @@ type Book struct {
 
 	causes     map[causeKey]*cause
 	causeRound ring[*cause]
-	functions  map[function]*signings
+	functions  map[function]*called
 	// waking are the stops that are to join the queue.
 	waking []*stop
 	// numbered counts the probes that there have been.
@@ -50,7 +50,7 @@ type Book struct {
 func New() *Book {
 	b := &Book{
 		stops: map[order.ID]*stop{}, ofTag: map[order.TagHash]int{}, probes: map[common.Hash]*probe{}, causes: map[causeKey]*cause{},
-		functions: map[function]*signings{}, ranked: newTree((*probe).outranks), gates: newTree(gate.before), hopeful: &pile{},
+		functions: map[function]*called{}, ranked: newTree((*probe).outranks), gates: newTree(gate.before), hopeful: &pile{},
 	}
 	for class := range b.loose {
 		b.loose[class] = b.newPile(nil, nil, class)
@@ -101,7 +101,7 @@ func (b *Book) Len() int { return len(b.stops) }
 func (b *Book) Changed(old, o *order.Order) {
 	if len(b.causes) > 0 && old != nil && o.HasSlot() && !old.HasSlot() {
 		if f := b.functions[functionOf(o.Spec)]; f != nil {
-			f.lastAt = o.Newest().At
+			f.signedAt = o.Newest().At
 		}
 	}
 	if s := b.stopOf(old); s != nil {

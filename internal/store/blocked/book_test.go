@@ -28,7 +28,7 @@ type rig struct {
 	halted, misreads, misleads bool
 	orders                     []*order.Order
 	pending                    []*Sift
-	// sifts, their calls, checks and writes are what it has cost.
+	// sifts, checks, the calls of both and writes are what it has cost.
 	sifts, calls, checks, writes int
 	wokenAt                      map[order.ID]time.Duration
 }
@@ -75,6 +75,11 @@ func (r *rig) find(spec *order.Spec, wrongly bool) wire.Sifting {
 	found := wire.Sifting{Outcome: wire.SiftPasses, Glimpse: r.glimpse(&spec.Trigger.Probe)}
 	if price := spec.Call.Value.Uint64(); !spec.SkipSimulate && (r.halted || wrongly || price > 0 && r.values[0] < int64(price)) {
 		found.Outcome, found.Failure = wire.SiftReverts, order.Failure{Reason: order.SimulationReverted}
+		if r.halted {
+			found.Failure.RevertData = "halt"
+		} else if wrongly && r.misreads {
+			found.Failure.RevertData = "code"
+		}
 	}
 	return found
 }
@@ -99,10 +104,11 @@ func (r *rig) run(span time.Duration) {
 		for f := r.Next(r.pace); f != nil; f = r.Next(r.pace) {
 			r.pending, r.sifts, r.calls = append(r.pending, f), r.sifts+1, r.calls+wire.SiftCalls(len(f.Orders))
 		}
-		for _, o := range r.ToCheck(r.pace) {
-			if r.checks++; r.find(o.Spec, r.misleads).Outcome == wire.SiftPasses {
-				r.Passed(o.ID, 0)
-			}
+		checked := r.ToCheck(r.pace)
+		r.calls += callsFor(len(checked))
+		for _, o := range checked {
+			r.checks++
+			r.Checked(&wire.Verdict{Order: o.ID, Failure: r.find(o.Spec, r.misleads).Failure})
 		}
 		woken, _ := r.Waking(len(r.orders))
 		for _, o := range woken {
@@ -271,7 +277,7 @@ func TestStopsThatOnlyTheirChecksFailAreWokenOnce(t *testing.T) {
 		t.Errorf("they were woken %d times", r.writes)
 	}
 	r.misleads = false
-	if r.run(3 * time.Second); r.Len() > 0 {
+	if r.run(opaqueRound + 2*time.Second); r.Len() > 0 {
 		t.Errorf("%d are still blocked", r.Len())
 	}
 }
@@ -284,6 +290,36 @@ func TestAStopThatRevertsBehindAGateThatKeepsOpeningIsWokenOnce(t *testing.T) {
 	}
 }
 
+// Bug 610.
+func TestStopsWhoseSiftsRevertAsNoCheckHasAreSoonChecked(t *testing.T) {
+	r := newRig()
+	r.misreads = true
+	for range 100 {
+		r.block("t", 500)
+	}
+	mended := r.block("t", 100)
+	r.wander(20 * time.Second)
+	r.values[0] = 100
+	if r.run(opaqueRound + 2*time.Second); r.wokenAt[mended.ID] == 0 {
+		t.Error("it is still blocked")
+	}
+}
+
+func TestStopsThatComeToRevertInAnotherWayGetFewChecksAgain(t *testing.T) {
+	r := newRig()
+	r.halted = true
+	for range 5000 {
+		r.block("t", 500)
+	}
+	r.wander(10 * time.Second)
+	r.halted = false
+	r.wander(20 * time.Second)
+	r.checks = 0
+	if r.wander(time.Minute); r.checks > 60 || r.writes > 0 {
+		t.Errorf("a minute took %d checks and %d writes", r.checks, r.writes)
+	}
+}
+
 func TestSiftsAndChecksTakeAQuarterOfAQuota(t *testing.T) {
 	r := newRig()
 	r.pace.CallTime, r.pace.OrdersWait = 20*time.Millisecond, true
@@ -291,7 +327,7 @@ func TestSiftsAndChecksTakeAQuarterOfAQuota(t *testing.T) {
 		r.block(fmt.Sprint(i), 100)
 	}
 	r.wander(time.Minute)
-	if used := time.Duration(r.calls+checkCalls*r.checks) * r.pace.CallTime; used > time.Minute/4+time.Second || r.sifts == 0 || r.checks == 0 {
+	if used := time.Duration(r.calls) * r.pace.CallTime; used > time.Minute/4+time.Second || r.sifts == 0 || r.checks == 0 {
 		t.Errorf("%d sifts and %d checks took %s of a minute's quota", r.sifts, r.checks, used)
 	}
 }

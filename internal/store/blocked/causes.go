@@ -27,7 +27,7 @@ type standing uint8
 const (
 	// sifted fails in them too, or has yet to have one.
 	sifted standing = iota
-	// opaque is beyond them, so only a check can wake it.
+	// opaque is beyond them, or fails there as no check has. So it may take a check to wake it.
 	opaque
 	// unfired has a false trigger.
 	unfired
@@ -46,10 +46,12 @@ type function struct {
 	selector [4]byte
 }
 
-// signings is shared by a function's causes. lastAt is when an order that calls it was last signed, or zero.
-type signings struct {
-	causes int
-	lastAt order.Time
+// called is shared by a function's causes. signedAt is when an order that calls it was last signed, or zero.
+type called struct {
+	causes   int
+	signedAt order.Time
+	// manners are the latest in which checks outside the queue have failed.
+	manners []string
 }
 
 func functionOf(spec *order.Spec) function {
@@ -74,10 +76,10 @@ func causeAt(spec *order.Spec, c *order.Condition) causeKey {
 // cause holds the stops that fail alike, oldest first.
 type cause struct {
 	causeKey
-	stops    *btree.BTreeG[*stop]
-	seat     seat
-	latest   order.Failure
-	signings *signings
+	stops  *btree.BTreeG[*stop]
+	seat   seat
+	latest order.Failure
+	called *called
 	// checked is where its round of checks has come to, or nil between two. The next may begin at roundAt.
 	checked *stop
 	roundAt time.Duration
@@ -96,11 +98,11 @@ func (b *Book) blame(s *stop, key causeKey, failure *order.Failure, since order.
 		key = causeKey{reason: key.reason, standing: key.standing}
 	}
 	if s.cause == nil || s.cause.causeKey != key {
-		b.acquit(s)
-		if b.causes[key] == nil {
-			c := &cause{causeKey: key, stops: newTree((*stop).older), signings: cmp.Or(b.functions[key.function], &signings{})}
-			c.signings.causes++
-			b.functions[key.function] = c.signings
+		shared := cmp.Or(b.functions[key.function], &called{})
+		if b.acquit(s); b.causes[key] == nil {
+			c := &cause{causeKey: key, stops: newTree((*stop).older), called: shared}
+			c.called.causes++
+			b.functions[key.function] = c.called
 			b.causes[key], c.seat = c, b.causeRound.add(c, false)
 		}
 		s.cause, s.since = b.causes[key], since
@@ -117,7 +119,7 @@ func (b *Book) acquit(s *stop) {
 	if c.stops.Delete(s); c.stops.Len() == 0 {
 		b.causeRound.remove(c.seat)
 		delete(b.causes, c.causeKey)
-		if c.signings.causes--; c.signings.causes == 0 {
+		if c.called.causes--; c.called.causes == 0 {
 			delete(b.functions, c.function)
 		}
 	}

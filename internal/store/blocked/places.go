@@ -82,10 +82,10 @@ func (b *Book) saw(p *probe, seen wire.Glimpse, block uint64) (news bool) {
 	if seen.Behind {
 		block--
 	}
-	if !seen.Valued || p.weight == 0 || block < p.block {
+	if !seen.Valued && !seen.Reverted || p.weight == 0 || block < p.block {
 		return false
 	}
-	news = !p.last.Valued || p.last.Value != seen.Value
+	news = p.last.Valued != seen.Valued || p.last.Value != seen.Value
 	if news && p.last.Valued && !p.moves {
 		b.ranked.Delete(p)
 		p.moves = true

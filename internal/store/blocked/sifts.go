@@ -29,8 +29,8 @@ const (
 	siftLost, firstMissRest, lastMissRest = 5 * time.Second, 125 * time.Millisecond, 2 * time.Second
 	// A stop is opaque once mostMisses of its sifts in a row have found nothing of it. An outage makes few so, since only one sift is out meanwhile.
 	mostMisses = 6
-	// stirPeriod is how often a pass may make all the stops due that failed alike.
-	stirPeriod = time.Second
+	// Making all the stops due that failed alike visits every pile, so the next time is stirPause later for each.
+	stirPause = 100 * time.Microsecond
 )
 
 // Pace is what bears on when a Book may read.
@@ -270,14 +270,16 @@ func (b *Book) judge(s *stop, found *wire.Sifting, block uint64, now time.Durati
 			since = wall
 		} else {
 			condition = &spec.Preconditions[found.Condition-1]
-			key = causeAt(spec, condition)
+			if key = causeAt(spec, condition); !found.Glimpse.Valued {
+				key.standing = s.standingIf(&found.Failure)
+			}
 		}
 		s.doubt = noDoubt
 		b.blame(s, key, &found.Failure, since)
 		b.putAtGate(s, condition, found.Glimpse, block)
 	case found.Outcome == wire.SiftReverts:
 		s.doubt = noDoubt
-		b.blame(s, causeOf(spec, &found.Failure, sifted), &found.Failure, since)
+		b.blame(s, causeOf(spec, &found.Failure, s.standingIf(&found.Failure)), &found.Failure, since)
 		b.putInPile(s, found.Glimpse, block)
 	case found.Outcome == wire.SiftUnknown && s.misses < mostMisses:
 		if s.pile != nil {
@@ -293,7 +295,7 @@ func (b *Book) judge(s *stop, found *wire.Sifting, block uint64, now time.Durati
 
 // stir makes all the stops due that revert as one did which can now run, as when a venue resumes.
 func (b *Book) stir(c *cause, now time.Duration) {
-	if c.reason != order.SimulationReverted || c.stirredAt != 0 && now-c.stirredAt < stirPeriod {
+	if c.reason != order.SimulationReverted || c.stirredAt != 0 && now-c.stirredAt < time.Duration(b.piles.len())*stirPause {
 		return
 	}
 	c.stirredAt = now

@@ -14,6 +14,8 @@ import (
 const (
 	// maxWoken is how many stops one operation wakes.
 	maxWoken = 2048
+	// siftSenders is how many addresses share a sift's plain orders, since some may lack a role.
+	siftSenders = 4
 	// siftKept is for how long an answer is taken. Whoever asked has given up by then.
 	siftKept = 10 * time.Second
 	// allInherited is past every order.
@@ -84,9 +86,7 @@ func (l *Leader) stepSifts(c *chainState) {
 			c.blocked().Take(f, answer, l.now.Monotonic, l.now.Wall)
 		})
 	}
-	for _, o := range c.blocked().ToCheck(pace) {
-		l.schedule.CheckAside(c.queue, o)
-	}
+	l.schedule.CheckAside(c.queue, c.blocked().ToCheck(pace))
 }
 
 func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, take func(*wire.Sifted)) {
@@ -94,7 +94,7 @@ func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, ta
 	s.asked++
 	ask.ChainID, ask.Term, ask.Number, ask.Orders = c.state.ID, l.term, s.asked, make([]wire.SiftOrder, len(orders))
 	for i, spec := range orders {
-		from, guard := c.queue.Sender(spec, ask.Turn)
+		from, guard := c.queue.Sender(spec, ask.Turn+i%siftSenders)
 		ask.Orders[i] = wire.SiftOrder{Spec: spec, From: from, Guard: guard}
 	}
 	s.out = slices.DeleteFunc(s.out, func(old askedSift) bool { return l.now.Monotonic-old.at > siftKept })
@@ -118,9 +118,7 @@ func (l *Leader) hearSifted(answer *wire.Sifted) {
 // hearChecksAside takes a lane's findings, of which some may be on blocked stops.
 func (c *chainState) hearChecksAside(findings []wire.Verdict) {
 	for i := range findings {
-		if v := &findings[i]; v.Failure == (order.Failure{}) {
-			c.blocked().Passed(v.Order, v.Revision)
-		}
+		c.blocked().Checked(&findings[i])
 	}
 }
 

@@ -46,7 +46,7 @@ func crowdKindOf(o *order.Order) crowdKind { return crowdKind{kindOf(o.Spec), o.
 type crowd struct {
 	lead     int
 	failedAt time.Duration
-	// manners are those in which checks have seen their calls revert.
+	// manners are those in which checks have seen their calls or conditions revert.
 	manners []string
 }
 
@@ -58,7 +58,8 @@ type crowds struct {
 	out  []*Sift
 	// answeredAt is when a sift was last answered, or the wait for one began. None is asked for before nextAt, and no stop held before holdAt.
 	answeredAt, nextAt, holdAt time.Duration
-	turn                       int
+	// turn counts the sifts, and asides the rounds of checks outside the queue.
+	turn, asides int
 }
 
 // Sift is one of queued stops that is out.
@@ -88,7 +89,7 @@ func (k *crowds) failed(o *order.Order, failure *order.Failure, now time.Duratio
 	}
 	c := k.kinds[kind]
 	c.lead, c.failedAt = min(c.lead+1, mostLead), now
-	if manner := failure.Manner(); failure.Reason == order.SimulationReverted && len(c.manners) < maxManners && !slices.Contains(c.manners, manner) {
+	if manner := failure.Manner(); (failure.Reason == order.SimulationReverted || manner != "") && len(c.manners) < maxManners && !slices.Contains(c.manners, manner) {
 		c.manners = append(c.manners, manner)
 	}
 }
@@ -187,14 +188,15 @@ func (s *Scheduler) Sifted(c *Chain, f *Sift, answer *wire.Sifted, now Clock, bl
 func (s *Scheduler) takeSifting(t *Ticket, found *wire.Sifting, block uint64, r *rulings) bool {
 	k := &t.chain.crowds
 	c, isCurrent := k.of(t), !found.Glimpse.Behind && block >= t.order.MinBlock
-	fails := found.Outcome == wire.SiftUntrue || found.Outcome == wire.SiftReverts && c != nil && slices.Contains(c.manners, found.Failure.Manner())
+	reverts := found.Outcome == wire.SiftReverts || found.Outcome == wire.SiftUntrue && !found.Glimpse.Valued
+	fails := found.Outcome == wire.SiftUntrue && !reverts || reverts && c != nil && slices.Contains(c.manners, found.Failure.Manner())
 	switch t.sifts++; {
 	case fails && isCurrent:
 		t.sifts = mostSifts
 		s.rule(t, &wire.Verdict{Block: block, Failure: found.Failure, TriggerFalse: found.Outcome == wire.SiftUntrue && found.Condition == 0}, r)
 		return true
 	case fails || found.Outcome == wire.SiftUnknown:
-	case found.Outcome == wire.SiftReverts && t.sifts == 1: // A check may soon show its manner.
+	case reverts && t.sifts == 1: // A check may soon show its manner.
 	default:
 		t.sifts = mostSifts
 		k.passed(t)
@@ -249,12 +251,23 @@ func (c *Chain) Sender(spec *order.Spec, turn int) (from, guard common.Address) 
 	return common.Address{}, t.guard
 }
 
-// CheckAside has a lane check an order that is not queued. It gives a finding only if that passes, or its trigger is false.
-func (s *Scheduler) CheckAside(c *Chain, o *order.Order) {
-	c.crowds.turn++
-	if from, guard := c.Sender(o.Spec, c.crowds.turn); from != (common.Address{}) {
-		items := []wire.Item{{Order: o.ID, Spec: o.Spec, Measures: true, OtherSender: from, LeftGuard: o.LeftGuard}}
+// CheckAside has lanes check some orders that are not queued. Those of one route share a lane, and so its canaries. A finding is a pass or a failure.
+func (s *Scheduler) CheckAside(c *Chain, orders []*order.Order) {
+	var works []*wire.Work
+	c.crowds.asides += min(len(orders), 1)
+	for _, o := range orders {
+		from, guard := c.Sender(o.Spec, c.crowds.asides)
+		if from == (common.Address{}) {
+			continue
+		}
 		ln := c.lane(from).state
-		s.host.Hand(&wire.Work{Lane: ln.ID, Epoch: ln.Epoch, CrossCheck: true, Guard: guard, MinBlock: o.MinBlock, Items: items})
+		at := slices.IndexFunc(works, func(w *wire.Work) bool { return w.Lane == ln.ID && w.Guard == guard })
+		if at < 0 {
+			at, works = len(works), append(works, &wire.Work{Lane: ln.ID, Epoch: ln.Epoch, CrossCheck: true, Guard: guard})
+		}
+		works[at].Items = append(works[at].Items, wire.Item{Order: o.ID, Spec: o.Spec, Blocked: true, OtherSender: from, LeftGuard: o.LeftGuard})
+	}
+	for _, work := range works {
+		s.host.Hand(work)
 	}
 }
