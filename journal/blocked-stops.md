@@ -13,7 +13,7 @@ A *sift* is a list of conditions' calls and of stops, which the follower reads t
 |---|---|---|
 | A false condition | At a *gate*, ordered by its bound | When a reading of that one call opens the gate |
 | A revert | In a *pile* with those that have its trigger's call and revert alike | When that call's value changes, one of them passes, or the slow round comes |
-| No verdict | As *opaque* | In the slow round. It gets checks four times as often. |
+| No verdict | As *opaque* | In the slow round. It gets [a check every 3 s](bug-610-stops-that-sifts-misjudge.md), as does one whose revert no check has seen. |
 | A pass, on two endpoints | It is woken. | |
 
 Making a pile due is one assignment, and a reading visits only the gates that it opens. So the leader's work follows the sifts, which the quota bounds, and not the book.
@@ -40,7 +40,7 @@ A sift reads every condition as a view, has no postconditions, and its sender ha
 - **It fails what checks pass.** One stop a second gets a cross-check, which writes nothing, and causes take turns. After three of a cause in a row have passed there and failed a sift, all of that cause are woken.
 - **One endpoint is wrong.** Each slow round begins on another.
 
-If a sift is wrong about only a few stops of a large cause, their bound is the round of checks: a second for each stop, so a day at 100,000. That is the design's weakest point.
+If a sift fails a few stops of a large cause wrongly, and with the same error as the rest, their bound is the round of checks: a second for each stop, so a day at 100,000. That is the design's weakest point.
 
 ## A crowd that fires with a cascade
 
@@ -75,6 +75,9 @@ R8 with its crowd, on Base, on four shared cores, one run each.
 | The same, with limits only in the calls | 4.2 to 5.0 s | 11.1 s |
 
 One earlier run each with the crowd, on four shared cores, took 72 s on Ethereum against a floor of 60.5, and 26 s on Arbitrum against 15.8. Both comebacks were in time. R2 was not run beside them.
+
+**Cost over time.** 100,000 stops stayed blocked on a development cluster, half by a precondition and half by a revert, while the price moved every 0.8 s. Three periods of 40 s had no event, 9.1, 8.9 and 9.0 log entries a second, and 78, 76 and 82 calls a second. Those include following the chain.
+The first such run made 440 calls a second, since no quota bounded the sifts and the endpoints answered at once. Sifts of piles are now 125 ms apart, which came after the table above. `TestTheCostOfBlockedStopsDoesNotGrowWithTime` holds a million to no write and a fixed rate of sifts, in the core.
 
 **Where the 19 s go,** beside a floor of 10.7. Firing takes about 3 s. Sifting then goes at 6,000 to 9,000 stops a second, and the sound ones are signed as it finds them.
 It seems bound by the providers' gas, which it shares with the checks: a sift of 1,000 sound stops took 1.6 s, and one of stale ones 0.3 to 0.8 s. Giving rehearsals only twice the gas of the reverts seen so far would spare most of the former. It was not tried.

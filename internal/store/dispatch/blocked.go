@@ -94,7 +94,7 @@ func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, ta
 	s.asked++
 	ask.ChainID, ask.Term, ask.Number, ask.Orders = c.state.ID, l.term, s.asked, make([]wire.SiftOrder, len(orders))
 	for i, spec := range orders {
-		from, guard := c.queue.Sender(spec, ask.Turn+i%siftSenders)
+		from, guard := l.schedule.SiftSender(c.queue, spec, ask.Turn+i%siftSenders)
 		ask.Orders[i] = wire.SiftOrder{Spec: spec, From: from, Guard: guard}
 	}
 	s.out = slices.DeleteFunc(s.out, func(old askedSift) bool { return l.now.Monotonic-old.at > siftKept })

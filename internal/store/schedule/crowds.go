@@ -251,6 +251,19 @@ func (c *Chain) Sender(spec *order.Spec, turn int) (from, guard common.Address) 
 	return common.Address{}, t.guard
 }
 
+// SiftSender is Sender, but prefers an address that has just been able to call the order's function.
+func (s *Scheduler) SiftSender(c *Chain, spec *order.Spec, turn int) (from, guard common.Address) {
+	if known := c.functions.known[functionOf(spec)]; known != nil {
+		for i := range c.lanes {
+			at := (turn + i) % len(c.lanes)
+			if signedAt, signed := known.signedAt[c.lanes[at].state.ID.Signer]; signed && s.now.Monotonic-signedAt < crowdLasts {
+				return c.Sender(spec, at)
+			}
+		}
+	}
+	return c.Sender(spec, turn)
+}
+
 // CheckAside has lanes check some orders that are not queued. Those of one route share a lane, and so its canaries. A finding is a pass or a failure.
 func (s *Scheduler) CheckAside(c *Chain, orders []*order.Order) {
 	var works []*wire.Work
