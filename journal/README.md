@@ -466,6 +466,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [608](bug-608-a-firing-deposes-the-leader.md) | A move that fires 100,000 stops deposes the leader |
 | [609](bug-609-an-election-ends-the-alarm.md) | An election ends the alarm of a halted venue |
 | [610](bug-610-stops-that-sifts-misjudge.md) | Stops that sifts cannot judge trade late |
+| [611](bug-611-a-large-book-that-sifts-misjudge.md) | In a large book, a stop that sifts misjudge waits |
 | [616](bug-616-a-noop-for-a-sound-carrier.md) | Halving gave no-ops to carriers that were not too large |
 | [624](bug-624-a-fence-at-the-first-start.md) | An election during the first start sent a fence |
 | [632](bug-632-pools-read-while-a-key-waits.md) | A restart that waited for an operator read every pool meanwhile |

@@ -16,6 +16,6 @@
 **Fix.** A revert that no check has seen now makes a stop opaque, and opaque stops get up to 64 checks a second, each one every 3 s. Checks outside the queue report their failures, so stops whose error has truly changed soon go back to one a second.
 A precondition whose call reverts as it did in the check is a gate, or a book of closed positions could take that rate for ever. A sift tries up to four senders, and prefers those that have just signed for the function.
 
-**What is left.** Beyond about 200 opaque stops the wait grows by a second for each 64, and more behind a quota. A role that comes back with no move of the price waits for the slow round.
+**What is left** is [bug 611](bug-611-a-large-book-that-sifts-misjudge.md). Beyond about 200 opaque stops the wait grows by a second for each 64, and more behind a quota. A role that comes back with no move of the price waits for the slow round.
 
 **Tests.** `TestStopsWhoseSiftsRevertAsNoCheckHasAreSoonChecked` and `TestStopsThatComeToRevertInAnotherWayGetFewChecksAgain`. The gate of a reverting precondition has no test of its own.
