@@ -6,6 +6,7 @@
 I left [enforced conditions](enforced-conditions.md) out of the carrier, and did not look for what had rested on their being in it. The simulation's checker only wanted them true on the block that was checked.
 
 **Fix.** A member with an enforced condition waits for a block as new as its order, as a plain order does. Its check may trail the newest block only by those that come within `max_check_age`: two on Base, and none on Ethereum.
+An order that is younger than twice that time is spared no block. Without this, 2 of 14 runs failed that submit just as the closing block is made. The one whose output I kept had signed 9 of 40 such orders. With it none of 16 failed, which is too few to be sure.
 
 The tester's case needed only the first rule. But without the second, a lane whose head has gone stale could sign on a block up to `max_head_age` old.
 

@@ -29,10 +29,12 @@ func (c *carrying) isOutdated(p *check.Passage) bool {
 	if c.job.known {
 		served = cmp.Or(served, c.job.served)
 	}
-	// One block is left, since none would mean that no endpoint has said.
-	lately := func(block uint64) uint64 {
-		return block - min(uint64(c.cfg.MaxCheckAge/c.cfg.Profile.BlockTime), max(block, 1)-1)
+	spared := uint64(c.cfg.MaxCheckAge / c.cfg.Profile.BlockTime)
+	if c.stamp.Wall < p.Came.Add(2*c.cfg.MaxCheckAge) { // One of those could be from before the order.
+		spared = 0
 	}
+	// One block is left, since none would mean that no endpoint has said.
+	lately := func(block uint64) uint64 { return block - min(spared, max(block, 1)-1) }
 	readsState := new(check.Check)
 	switch why := c.staleness(c.job, readsState, &p.Result, chain.Served{Block: lately(served.Block), Shown: lately(served.Shown)}); {
 	case why != "":

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	guards "github.com/kestrel-perps/kestrel/internal/contracts"
@@ -119,5 +120,18 @@ func TestNoEnforcedConditionPassesOnABlockThatTheEndpointsHaveLeft(t *testing.T)
 	leftOut := with(r.spec(0, "trade", 3, 1), func(s *order.Spec) { s.Preconditions = []order.Condition{enforced(r.cellIs(0))} })
 	if r.expectSigned(r.carry(onChain, leftOut), 1); r.verdicts[2].Served != r.head.Number {
 		t.Errorf("it says %+v", r.verdicts[2])
+	}
+}
+
+func TestOnlyAnOrderThatIsNotNewMayMissTheBlockThatHasJustCome(t *testing.T) {
+	for age, want := range map[time.Duration]int{0: 0, time.Hour: 1} {
+		r := newGuardRig(t)
+		r.world, r.cfg.Profile.BlockTime, r.head.Number = outrunRig{r}, r.cfg.MaxCheckAge/2, 10
+		r.run(tick)
+		spec := with(r.trade(), func(s *order.Spec) { s.Key, s.Preconditions = "0", []order.Condition{enforced(r.cellIs(0))} })
+		r.hand(&wire.Work{Carriers: []int{1}, Items: []wire.Item{{Order: 1, Spec: spec, Came: r.stamp.Wall.Add(-age)}}}, nil)
+		if len(r.signed) != want || want == 0 && r.verdicts[1].Served == 0 {
+			t.Errorf("at an age of %s it signed %d, and says %+v", age, len(r.signed), r.verdicts)
+		}
 	}
 }
