@@ -97,6 +97,7 @@ func (s *Set) noteRuns(queries []chain.Query, answers []chain.Answer, now time.T
 		lone := a.Status == chain.Answered && a.Alone && len(s.all) > 1
 		switch {
 		case series == nil || len(series.Calls) == 0:
+		case a.Limit == chain.BadSeries && series.Calls[0].Call.Value.BitLen() >= 128: // Not even a simulation's sender has that much, so the call is at fault.
 		case len(a.Runs) > 0 && a.Runs[0].Floored && a.Runs[0].Succeeded && series.Calls[0].Gas > series.BlockGas/largeShare:
 			s.flooredUntil = now.Add(unsizedLasts)
 		case a.Status == chain.Answered && !lone:

@@ -50,14 +50,23 @@ func TestAnEndpointThatKeepsLackingABlocksReceiptsIsNamed(t *testing.T) {
 func TestCallsThatGetAllTheGasForWantOfRunsAreWarnedOf(t *testing.T) {
 	const block = 30_000_000
 	r := newRig(t, &node{trip: ms}, &node{trip: ms})
+	var call chain.Query
 	warnsAfter := func(gas uint64, answer chain.Answer) bool {
-		series := &chain.Series{Calls: []chain.Query{{Gas: gas}}, BlockGas: block}
+		call.Gas = gas
+		series := &chain.Series{Calls: []chain.Query{call}, BlockGas: block}
 		reading := r.Read(Check, r.head.BlockRef, []chain.Query{{Kind: chain.Simulate, Series: series}}, maxAge, r.now)
 		for _, e := range r.all {
 			reading.Parts[0].Enter(&Try{Endpoint: e, Leads: true}, []int{0}, []chain.Answer{answer}, r.now)
 		}
 		reading.Answers(make([]chain.Answer, 1), r.now)
 		return r.warns("all of max_gas")
+	}
+	refused := chain.Answer{Limit: chain.BadSeries}
+	if call.Call.Value.SetAllOne(); warnsAfter(block/2, refused) {
+		t.Error("the endpoints are blamed for a value that nobody can pay")
+	}
+	if call.Call.Value.SetOne(); !warnsAfter(block/2, refused) || warnsAfter(block/2, chain.Answer{Status: chain.Answered, Runs: []chain.Run{{}}}) {
+		t.Errorf("for a value that can be paid, the warnings are %v", r.Warnings(r.now))
 	}
 	lacking := chain.Answer{Limit: chain.NoMethod}
 	if warnsAfter(block/largeShare, lacking) || !warnsAfter(block/2, lacking) || warnsAfter(block/2, chain.Answer{Status: chain.Answered, Runs: []chain.Run{{}}}) {
