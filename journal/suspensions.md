@@ -11,7 +11,7 @@ It is [sifted](blocked-stops.md) until it passes, and the order records its firs
 | Does a failed sift end an order, or send a stop back to rest? | No. It gets its real check when it is released. | A sift is one endpoint's word, and can differ from a check. A stop whose price has come back must also stay known as fired. |
 | Which orders would have gone? | Those that have passed, and those that are due with no verdict | Only the passed: an outage of the endpoints would release trades that the other keeper has made. All that are due: a stop-limit whose limit never held would be cancelled, and its trader left bare. |
 | Does a revision forget a pass? | No | The other keeper may have made the key's trade on its earlier terms. |
-| How is a pass tied to its suspension? | By the indexes of their log entries | By time: clocks can go back. By clearing it at the lift: that would change every order that is released. |
+| How is a pass tied to its suspension? | By the indexes of their log entries. It counts until the chain has no suspension. | Only for those set by then: a tester replaced one, and its passed stops traded. By time: clocks can go back. By clearing it at the lift: that would change every order that is released. |
 | Does a lift cancel a watch's runs? | No, and it does not count them | The watch would make another at once. A run needs a fresh answer, so its resolver already knows what has traded. |
 | Does a removed watch suspend its runs? | No, it [cancels them](watches-in-the-ledger.md) | Nothing would ever resolve them again, so releasing them could only sign stale terms. |
 | Are top-ups covered? | No | What is signed may need them to finish. |
@@ -27,6 +27,7 @@ The first run panicked: a sift took every order for a stop.
 
 - A pass is a sift's. It reads conditions as views and no postconditions, and nothing is sifted while a chain is paused or has no working lane.
 - A failing order is sifted every 2 s at best. If it passes only between two sifts, and the other keeper trades it then, it is released, and only its check stands before a second trade.
+- While any suspension stays on a chain, a later `--cancel` also takes the unsigned orders that passed under one which was released.
 - Orders are sifted alone, so the rehearsal shows both members of an `oco` set as passing, and nothing that waits `after` another.
 - `suspend list` visits every unsigned order under the leader's lock, and it and `lift` need every shard.
 - A restore brings back the backup's suspensions. The recovery leaves the chain paused.

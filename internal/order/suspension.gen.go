@@ -84,8 +84,8 @@ func (z *Rehearsal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*packedAddress)(&z.Contract).MarshalMsg(o)
@@ -112,6 +112,7 @@ func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Last")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Since)
 	return
 }
 
@@ -204,6 +205,14 @@ func (z *Suspension) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -218,6 +227,6 @@ func (z *Suspension) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Suspension) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + (*packedAddress)(&z.Contract).Msgsize() + msgp.BytesPrefixSize + len(z.Selector) + msgp.StringPrefixSize + len(z.Prefix) + z.Set.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.LiftedBy) + z.Next.Msgsize() + z.Last.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + (*packedAddress)(&z.Contract).Msgsize() + msgp.BytesPrefixSize + len(z.Selector) + msgp.StringPrefixSize + len(z.Prefix) + z.Set.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.LiftedBy) + z.Next.Msgsize() + z.Last.Msgsize() + msgp.Uint64Size
 	return
 }

@@ -31,11 +31,13 @@ type Suspension struct {
 	// LiftedBy, unless empty, is the token in whose name the orders from Next to Last are yet to be cancelled, if they would have gone.
 	LiftedBy   string
 	Next, Last ID
+	// Since is the entry from which the chain has had some suspension without a break. So one that replaces another takes over its passes.
+	Since uint64
 }
 
 // Rehearsal is what was found of an order's check while it was suspended.
 type Rehearsal struct {
-	// PassedIn and FailedIn are the indexes of the entries that recorded that, or zero. Each counts for the suspensions that were set by then.
+	// PassedIn and FailedIn are the indexes of the entries that recorded that, or zero.
 	PassedIn, FailedIn uint64
 	// PassedAt and Block are of the pass.
 	PassedAt Time
@@ -69,12 +71,12 @@ func (s *Suspension) Covers(spec *Spec) bool {
 		bytes.HasPrefix(spec.Call.Data, s.Selector) && strings.HasPrefix(spec.Key, s.Prefix) && !IsTopUpKey(spec.Key)
 }
 
-// Passed reports whether an order's check has passed since it was set.
+// Passed reports whether an order's check has passed since the chain last had no suspension.
 func (s *Suspension) Passed(o *Order) bool {
-	return o.Rehearsal != nil && o.Rehearsal.PassedIn >= s.SetIn
+	return o.Rehearsal != nil && o.Rehearsal.PassedIn >= max(s.Since, 1)
 }
 
-// Failed reports whether an order's check has failed since then.
+// Failed reports whether an order's check has failed since it was set.
 func (s *Suspension) Failed(o *Order) bool {
 	return o.Rehearsal != nil && o.Rehearsal.FailedIn >= s.SetIn
 }

@@ -67,7 +67,7 @@ func (l *Leader) countStopped() *wire.Overview {
 		return overview
 	}
 	l.ledger.WalkUnsigned(1, math.MaxInt, func(o *order.Order) {
-		if o.State != order.Queued && o.Rehearsal == nil {
+		if o.State != order.Queued && o.Rehearsal == nil || o.HasOpenTry() {
 			return
 		}
 		for i := range overview.Suspensions {

@@ -68,6 +68,12 @@ func (l *Ledger) suspend(asked *order.Suspension) error {
 	}
 	s := *asked
 	s.Set, s.SetIn, s.LiftedBy = order.Change{By: l.by, At: l.now}, l.meta.Applied, ""
+	s.Since = s.SetIn
+	for _, other := range l.meta.Suspensions {
+		if other.ChainID == s.ChainID {
+			s.Since = other.Since
+		}
+	}
 	l.putSuspension(len(l.meta.Suspensions), &s)
 	return nil
 }

@@ -106,6 +106,20 @@ func TestLiftingCancelsJustTheOrdersThatWouldHaveGone(t *testing.T) {
 	})
 }
 
+func TestASuspensionThatReplacesAnotherTakesOverItsPasses(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		wide := r.suspend(order.Suspension{Name: "wide"})
+		r.accept(spec("stop"))
+		r.rehearsed("stop", true)
+		narrow := r.suspend(order.Suspension{Name: "narrow", Prefix: "st"})
+		r.operate(ledger.Op{Lift: wide}, "")
+		r.rehearsed("stop", false)
+		narrow.Cancel = true
+		r.operate(ledger.Op{Lift: narrow}, "")
+		r.expect("stop", order.Failed, order.Cancelled)
+	})
+}
+
 func TestASuspensionHoldsUntilItsLastOrderIsCancelled(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
 		const count = 9000

@@ -96,7 +96,8 @@ func (s *Scheduler) Rehearsed(c *Chain, f *Sift, answer *wire.Sifted, now Clock)
 			continue
 		}
 		var found wire.Sifting
-		if len(answer.Orders) == len(f.tickets) && !t.unsaved() && answer.Block >= t.order.MinBlock && !answer.Orders[i].Glimpse.Behind {
+		// An order that was signed before the suspension may still go, and is judged only once that try has closed.
+		if len(answer.Orders) == len(f.tickets) && !t.unsaved() && !t.order.HasOpenTry() && answer.Block >= t.order.MinBlock && !answer.Orders[i].Glimpse.Behind {
 			found = answer.Orders[i]
 		}
 		passed, failed := found.Outcome == wire.SiftPasses, found.Outcome == wire.SiftUntrue || found.Outcome == wire.SiftReverts
