@@ -28,6 +28,7 @@ The first run panicked: a sift took every order for a stop.
 - A pass is a sift's. It reads conditions as views and no postconditions, and nothing is sifted while a chain is paused or has no working lane.
 - A failing order is sifted every 2 s at best. If it passes only between two sifts, and the other keeper trades it then, it is released, and only its check stands before a second trade.
 - While any suspension stays on a chain, a later `--cancel` also takes the unsigned orders that passed under one which was released.
+- A guarded order that was signed before the suspension, and is `queued` again while its carrier is stuck, is in no count. `--cancel` still cancels it, since it would be due if that carrier failed.
 - Orders are sifted alone, so the rehearsal shows both members of an `oco` set as passing, and nothing that waits `after` another.
 - `suspend list` visits every unsigned order under the leader's lock, and it and `lift` need every shard.
 - A restore brings back the backup's suspensions. The recovery leaves the chain paused.
