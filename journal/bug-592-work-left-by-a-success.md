@@ -15,7 +15,7 @@
 | **Each limit covers the whole use of the heaviest member or update ahead,** by the raise with which the carrier begins | Kept. It costs nothing while those use under 600,000 or so. |
 | Each covers all that those ahead used beyond its own use | Not built. A carrier of 30 markets would ask for millions of gas more, and fit fewer blocks. |
 
-**Left.** Several members ahead may each do a part of the shared work, and each have a revert swallowed. If those parts together pass both the heaviest of them and what a limit has to spare, the member lacks gas. A run alone would cover that. A postcondition does.
+**Left.** Several members ahead may each do a part of the shared work, and each have a revert swallowed. If those parts together pass both the heaviest of them and what a limit has to spare, the member lacks gas. A run alone would cover that. It is [bug 594](bug-594-parts-of-shared-work.md).
 
 ## 593: an update does less on chain
 

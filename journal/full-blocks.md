@@ -67,6 +67,8 @@ A carrier costs up to 210,000 gas before any member, and is an eighth of a block
 
 What larger carriers save, they lose at the ends of blocks. The model agrees: from 8 to 24 million, no size beats an eighth by over 4%, and a quarter loses 5 to 17%. **The size stays.**
 
+The code of these trials was not kept.
+
 ## What remains
 
 `R7` is at 48.0 s, where its target is 46.6. Its blocks are 86% full: about 5% is the last carrier's headroom, and the rest is that only three lanes offer the miner a carrier.

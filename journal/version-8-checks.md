@@ -1,15 +1,53 @@
 # What has been checked of version 8, and what has not
 
-This page is of 2027-01-10, before the work on speed. All testers and readers were models.
+This page is of 2027-01-10, with the second guard, blocked stops, watches and suspensions built. All testers and readers were models.
 
 ## Still broken
 
-- **The soaks fail their judges,** though they lost and doubled nothing in 7 million orders. See [bug 479](bug-479-early-noop-after-a-passing-failure.md).
-- [Bug 591](bug-591-elections-prolong-a-refused-order.md) is a late trade, and bugs 582 and [518](bug-518-a-foreign-log.md) are wrong answers, inside the fault model. [Part of 376](bug-376-chain-that-had-not-started.md#lost-calls-that-nothing-shows) is a double beyond it.
-- [CI](ci-side-by-side.md) does not fit in 15 minutes. Under its load, the guarded `mixed` scenario once gave no-ops to two carriers that were not stuck.
-- Every cascade misses its target by the [baselines](honest-benchmarks.md). This build has not been timed in turn with 713c57ee.
+- **[Bug 594](bug-594-parts-of-shared-work.md) is a wrong answer that came with the second guard.** So the gain in speed does rest on a weaker check in that one case.
+- [Bug 640](bug-640-a-run-whose-data-moves.md) can miss a watch's trade. In [bug 611](bug-611-a-large-book-that-sifts-misjudge.md), some blocked stops trade later than in version 7: 13.5 s for 2.4, beside 900 others.
+- [The figures](cascade-figures.md) have the missed targets. Plain orders have gained little.
+- [CI](ci-side-by-side.md) does not fit in 15 minutes.
+- An order's story, the page's faults (bug 519), the page's buttons and all of history are not built.
 
-## Shown on real processes
+## The new features
+
+| Feature | Its independent tester | Not tried by one |
+|---|---|---|
+| The second guard | About 9,500 orders, and 6,600 through the move from version 7. Two finds confirmed orders with no trade, and one stalled them. All are mended, but for bug 594. | go-ethereum, quotas, shards, restores |
+| Enforced conditions | One find, bug 600, is mended. Its last mend was not checked again. | Feeds across a failover |
+| Blocked stops | About 9,600 stops through kills, reorgs and lies. Two finds are mended, but for bug 611. | Books over 1,200, small quotas, mixed versions |
+| Churn | 5,600 stops, with no find | |
+| Watches | About 3,700 trades through 400 reorgs and four restores. Eight finds, with a double and two unwanted trades, are mended but for bug 640. | The Aave and Morpho resolvers, feeds, upgrades |
+| Suspensions | About 25,000 orders. Two finds are mended, and one of them could have doubled another keeper's trade. Their mends were checked only by the tester's scripts. | Restores, upgrades, reorgs, anvil |
+
+Two finds in suspensions are only documented: its counts leave out a watch's runs, and one that matches nothing is accepted.
+No tester tried the fixes of bugs 376, 516, 582, 591 and 624 on real processes. The invariants of watches and blocked stops were written with their code or after it, and not before.
+
+All 16 runs of the scripts for bugs 28, 34 and 222 to 224 exit 0 at 6cda6de6. One of bug 223's fails about one run in 18, on version 7 too: it allows 800 ms where a check lasts a second. At 1,300 ms neither build failed in 12.
+The script of bug 513 waits for an event that a blocked stop no longer sends, and passes without that line.
+
+## Soaks
+
+Five short soaks, of 4 to 10 minutes, lost and doubled nothing. **Three failed their judge as run, and the judge was changed each time.** No soak of full length has run, and none has suspensions or the move between guards.
+
+| Failure | Change | Second reader |
+|---|---|---|
+| Six no-ops after 5 s, during an upgrade | The release keeps its own rule until the upgrade ends. | It cannot tell which build signed a no-op in that time. |
+| A lost try whose carrier was never sent | An end records whether it named a carrier. That record could not be judged again. | None |
+| 92 reverts behind other members, taken for effects | They pass only where the venue truly refuses the call. | Sound |
+
+## Tests and judges that changed
+
+- **`TestASampleOfMixesIsClearedInTime` keeps the first guard for its mix behind a quota.** With the second, that seed takes 67.5 s, by [bug 571](bug-571-lines-at-ten-calls-a-second.md), which strikes about one run in 100 with either.
+- Two tests of unfired stops allow 25 and 30 s, where they allowed 5 to 10, since [the early no-op is gone](bug-479-early-noop-after-a-passing-failure.md).
+- The audit accepts a halving no-op that lost its race. The size tests compare with a second burst. A second reader found both sound.
+- The simulation counts no lost revert of an earlier revision against a later one. That matches the ledger, but has no planted violation, and the manual does not say it.
+- Nobody has read the changes to the scheduler's, the ledger's and the watcher's own tests.
+
+On a starved machine, the demo's test timed out under the race detector. `TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire` failed once, since the leader reloaded first and was briefly outvoted. That race is in the test, and is not mended.
+
+## Earlier fixes, shown on real processes
 
 | Check | Result |
 |---|---|
@@ -35,7 +73,6 @@ Nobody has checked the changes to the test of unordered sends, or to bug 581's t
 
 ## Seen, and not traced
 
-- A tenth of orders with a `max_fee` takes `R2` from 46 s to 68 s at 713c57ee.
-- Seeds 164 and 180 of the guarded markets fail since [halving](halving.md), and 26 others of 300 did before.
+- One run of `R2` on Ethereum took 96 s on an early build.
 - The soak sends no guarded, chained, appended or urgent order while builds are mixed.
 - The tests have not been run on two cores since CI changed.

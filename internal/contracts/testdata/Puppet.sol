@@ -67,6 +67,16 @@ contract Puppet {
         cells[cell]++;
     }
 
+    /// Accrues several markets and trades, and swallows any failure of that.
+    function tradeAcross(uint256 cell, uint256 markets) external {
+        try this.accrueAllAndTrade(cell, markets) {} catch {}
+    }
+
+    function accrueAllAndTrade(uint256 cell, uint256 markets) external {
+        for (uint256 market = 0; market < markets; market++) accrue(market, type(uint256).max);
+        cells[cell]++;
+    }
+
     /// Makes a call, and logs whether it succeeded and what it returned.
     function relay(address to, bytes calldata data) external payable {
         (bool ok, bytes memory returned) = to.call(data);
