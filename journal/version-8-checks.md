@@ -24,7 +24,7 @@ This page is of 2027-01-10, with the second guard, blocked stops, watches and su
 Two finds in suspensions are only documented: its counts leave out a watch's runs, and one that matches nothing is accepted.
 No tester tried the fixes of bugs 376, 516, 582, 591 and 624 on real processes. The invariants of watches and blocked stops were written with their code or after it, and not before.
 
-All 16 runs of the scripts for bugs 28, 34 and 222 to 224 exit 0 at 6cda6de6. One of bug 223's fails about one run in 18, on version 7 too: it allows 800 ms where a check lasts a second. At 1,300 ms neither build failed in 12.
+All 16 runs of the scripts for bugs 28, 34 and 222 to 224 exit 0 at 6cda6de6. One of bug 223's fails about one run in 36, on version 7 too: it allows 800 ms where a check lasts a second. At 1,300 ms neither build failed in 24 or more. The manual had not stated that second, and now does.
 The script of bug 513 waits for an event that a blocked stop no longer sends, and passes without that line.
 
 ## Soaks
