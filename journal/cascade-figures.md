@@ -24,3 +24,33 @@ Nitro gave no result here, since my command named its model where the benchmark 
 
 What each change gained is in the pages on [the second guard](second-guard.md), [enforced conditions](enforced-conditions.md), [pacing](pacing-carriers.md) and [full blocks](full-blocks.md).
 On Base, 0.6 to 0.8 s is left above the floor, which is itself gas. So the next gain must come from less gas, or from the ends of blocks.
+
+## The other cases
+
+Version 8 is 42d2d17b. Five runs went side by side, each on six or seven cores. Only `T1` had the machine to itself, and ran in turn with 713c57ee. Version 7's other figures are its [baselines](honest-benchmarks.md). Every audit was clean, no order was lost or refused, and no node exited.
+The host withheld 52, 121 and 7 s of CPU from the three rounds.
+
+| Case | Figure | D | E | F | Version 7 |
+|---|---|---|---|---|---|
+| `R9`, Base | p99, with a floor of 12500 | 14676 | 14097 | 14266 | 68604 to 75213 |
+| | Calls an order | 0.373 | 0.384 | 0.406 | 6.5 to 6.9 |
+| `R9`, Arbitrum | p99, with a floor of 17000 to 17250 | 18802 | 19068 | 18804 | 62523 to 68028 |
+| | Calls an order | 0.342 | 0.344 | 0.362 | 6.1 to 6.3 |
+| `R4`, Base | p99 | 12059 | 13040 | 11868 | 74809 to 85042 |
+| | Urgent p99 | 1075 | 784 | **1694** | 1770 to 3879 |
+| | Longest gap | 2212 | 2730 | 2027 | 849 to 1906 |
+| `R4`, Arbitrum | p99 | 16558 | 17053 | 16293 | 70014 to 78022 |
+| | Urgent p99 | 1380 | **1938** | **2199** | 1853 to 2906 |
+| | Longest gap | 3354 | 4983 | 2681 | 2108 to 2555 |
+| `R8`, Base | p99, if the crowd fired before | 11448 | 11291 | 11498 | Never |
+| | If it fires with the cascade | 19101 | 18257 | 20475 | Never |
+| `R1`, 4,000 on Base | p99 | 81405 | 75002 | 77605 | 85807 to 86603 |
+| | Calls an order; share of the rate | **14.8; 0.56** | **14.7; 0.61** | **14.7; 0.59** | 17.0 to 17.8; 0.53 |
+| `T1` for 10 s | p99 | **29.5** | 24.8 | **27.9** | 170, 629, 342 |
+| | Cores; calls an order | 4.7; 8.4 | 4.3; 8.4 | 4.4; 8.4 | 4.2 to 4.7; 7.8 to 8.0 |
+
+In all six runs of `R8`, the stops whose price came back were in time, by 0.9 s or more. One earlier run of `R9` on Base, on four cores and another seed, missed its target at 15.3 s.
+
+These cases ran twice, since my script failed while printing the first sitting's results. Of that, only `R1` was kept, with 79.4, 79.0 and 78.0 s, and version 7's `T1`, with 611, 836 and 177 ms.
+
+**Not timed in this way:** `R1` as views or with limits, `R3`, `R5`, `R7`, `T10`, the W cases, the first release, and anything but `R2` on Ethereum. Their single runs are in the pages on [plain orders](plain-overhead.md), [triggers](cheap-triggers.md), [full blocks](full-blocks.md), [churn](one-members-trouble.md) and [watches](watching-a-chain.md).
