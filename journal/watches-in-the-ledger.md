@@ -28,7 +28,7 @@ The leader asks the same pure function whether an answer would change anything, 
 | Where is an answer's age tested? | When the run is handed out, as a condition's is. The signature follows within `max_check_age`. | At the journal too, slow endpoints could need more than `max_head_age` for answer and check together, and the run would never go. An answer that contradicts it is still enforced at the journal. |
 | Is a young answer enough? | No. It must also be from the block that fired the run or later, and from no block before the subject's last trade. | A trader who moves a stop in the block that crosses its old price would be filled. And a version that appeared while the last run was unmined would go although that run had settled it. |
 | A fired run gets new terms | It stays in the queue, in its place | A client's revision rests again. With terms that change in every block, such as a debt with interest, it would fire, be resolved, be revised and rest for ever. |
-| A signed run is no longer owed | It is left to its try for two more blocks, or until that needs a fee bump. The ledger then cancels it, so the slot gets a no-op. | At once: every trade closes its subject before the ledger has its receipt, and anyone could cost a carrier a no-op. Never was the first build: an independent tester, a model, saw Kestrel's own bump get a cancelled stop mined, and after that was mended, the runs behind a stuck one. At finality would be minutes too late on most chains. The price is that a stuck carrier is lost to one member, and that terms which change in every block turn a bump into a new run, after finality. In congestion the tester saw no trade in 30 s, where a bump took 4.5 s. A later expiry alone is now excused. Moving bytes in the call are not, since they cannot be told from a trader's change. |
+| A signed run is no longer owed | It is left to its try for two more blocks, or until that needs a fee bump. The ledger then cancels it, so the slot gets a no-op. | At once: every trade closes its subject before the ledger has its receipt, and anyone could cost a carrier a no-op. Never was the first build: an independent tester, a model, saw Kestrel's own bump get a cancelled stop mined, and after that was mended, the runs behind a stuck one. At finality would be minutes too late on most chains. The price is that a stuck carrier is lost to one member, and that terms which change in every block turn a bump into a new run, after finality. In congestion the tester saw no trade in 30 s, where a bump took 4.5 s. A later expiry alone is now excused, and so is whatever moves under [an intent](bug-640-a-run-whose-data-moves.md). |
 | A fee bump without a fresh answer | The leader leaves it out of its write, and asks | Refusing the write would hold up the no-ops in it, for as long as the resolver cannot be read. |
 | How does a recovery's hold end? | By a revision on a new answer | A repeat does not free an order that awaits a later revision. |
 | Do runs retry reverts? | No. Each revert ends the run, and the subject counts it. | Two counters would multiply. |

@@ -82,13 +82,14 @@ contract AaveV3Resolver is IResolver {
         uint256 amount = debt.worth > mostRepaid ? twoDigits(mostRepaid * debt.unit / debt.price) : type(uint256).max;
         order.to = address(pool);
         order.data = abi.encodeCall(pool.liquidationCall, (collateral.asset, debt.asset, user, amount, false));
+        order.intent = keccak256(abi.encode(collateral.asset, debt.asset));
         // The sixth word is the loan's health. The pool refuses to liquidate a healthy one.
         (order.trigger.to, order.trigger.data) = (address(pool), abi.encodeCall(pool.getUserAccountData, (user)));
         (order.trigger.word, order.trigger.op, order.trigger.value, order.trigger.enforced) = (5, Op.Lt, 1e18, true);
         return (true, version, order);
     }
 
-    /// Rounds down. A signed run whose terms change is given up, so the amount must not follow each tick of the price.
+    /// Rounds down. Each new amount is a revision of the run, so it should not follow each tick of the price.
     function twoDigits(uint256 amount) private pure returns (uint256) {
         uint256 scale = 1;
         while (amount / scale >= 100) scale *= 10;

@@ -58,6 +58,9 @@ struct Order {
     uint64 notBefore;
     uint64 expiresAt;
     Feed append;
+    /// For an order whose other fields move by themselves, as with interest or a deadline: a digest of all that its trader can change.
+    /// A signed call stays owed, and gets its fee bumps, while its version and this are the same. If this is zero, every field counts.
+    bytes32 intent;
 }
 
 interface IResolver {

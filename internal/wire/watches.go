@@ -110,9 +110,11 @@ type Answer struct {
 	Detail string
 	// Meaning is as in a Submission. api.VetAnswers sets it.
 	Meaning *Meaning
-	// NoRoom means that the shard cannot take a new order now, and Terms is the digest of Kind, Version and Spec. The leader sets both.
+	// NoRoom means that the shard cannot take a new order now, and Terms is the digest of Kind, Version, Spec and Intent. The leader sets both.
 	NoRoom bool
 	Terms  common.Hash
+	// Intent, unless zero, is the resolver's digest of the terms that do not move by themselves. The leader binds it to that resolver.
+	Intent common.Hash
 }
 
 // WatchChange is an operator's command. It is answered with Overview, or with NotFound, or is Denied with the cause.

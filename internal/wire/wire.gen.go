@@ -336,8 +336,8 @@ func (z *AgreedBlock) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.Subject.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Subject")
@@ -379,6 +379,11 @@ func (z *Answer) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = (*packedHash)(&z.Terms).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Terms")
+		return
+	}
+	o, err = (*packedHash)(&z.Intent).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Intent")
 		return
 	}
 	return
@@ -520,6 +525,14 @@ func (z *Answer) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedHash)(&z.Intent).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Intent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -551,7 +564,7 @@ func (z *Answer) Msgsize() (s int) {
 			s += z.Meaning.Updated.Msgsize()
 		}
 	}
-	s += msgp.BoolSize + (*packedHash)(&z.Terms).Msgsize()
+	s += msgp.BoolSize + (*packedHash)(&z.Terms).Msgsize() + (*packedHash)(&z.Intent).Msgsize()
 	return
 }
 

@@ -20,6 +20,8 @@ type Answer struct {
 	// Spec is nil if nothing is. It has only what a resolver gives, and has not met the rules for a client's order.
 	Spec    *order.Spec
 	Version uint256.Int
+	// Intent, unless zero, stands for the terms that do not move by themselves.
+	Intent uint256.Int
 }
 
 // Answer decodes a reply. Its error says why nothing is known of the subject.
@@ -39,7 +41,7 @@ func (r Reply) Answer() (Answer, error) {
 	d := decoder{data: r.Data}
 	top := d.tuple(3)
 	owed, version := top.flag("owed"), top.word("version")
-	spec := top.order()
+	spec, intent := top.order()
 	if d.end != len(d.data) {
 		d.refuse("the answer", "has bytes after its end")
 	}
@@ -49,11 +51,11 @@ func (r Reply) Answer() (Answer, error) {
 	case !owed:
 		return Answer{}, nil
 	}
-	return Answer{spec, version}, nil
+	return Answer{spec, version, intent}, nil
 }
 
-func (t *tuple) order() *order.Spec {
-	in, s := t.tuple("order", 11), &order.Spec{}
+func (t *tuple) order() (_ *order.Spec, intent uint256.Int) {
+	in, s := t.tuple("order", 12), &order.Spec{}
 	s.Call = order.Call{To: in.address("order.to"), Data: in.bytes("order.data"), Value: in.word("order.value")}
 	s.GasLimit, s.MaxFee = in.number("order.gasLimit", math.MaxUint64), in.word("order.maxFee")
 	s.Priority = order.Priority(in.number("order.priority", order.Priorities-1))
@@ -70,7 +72,7 @@ func (t *tuple) order() *order.Spec {
 		s.Preconditions = append(s.Preconditions, c)
 	}
 	s.NotBefore, s.ExpiresAt, s.Append = in.time("order.notBefore"), in.time("order.expiresAt"), in.feed("order.append")
-	return s
+	return s, in.word("order.intent")
 }
 
 func (t *tuple) condition(name string) (c order.Condition) {

@@ -160,7 +160,7 @@ func TestASubjectGetsItsWholeGasOrIsNotReached(t *testing.T) {
 // encoded is an answer with every field, as go-ethereum encodes it from the compiler's description of Watch.sol.
 func encoded(change func(*stops.Order)) resolver.Reply {
 	o := stops.Order{
-		To: common.Address{1}, Data: []byte{2}, Value: big.NewInt(3), GasLimit: 4, MaxFee: big.NewInt(5), Priority: 2, NotBefore: 6, ExpiresAt: 7, Append: stops.Feed{Source: "a", ID: "b"},
+		To: common.Address{1}, Data: []byte{2}, Value: big.NewInt(3), GasLimit: 4, MaxFee: big.NewInt(5), Priority: 2, Intent: stops.Word(16), NotBefore: 6, ExpiresAt: 7, Append: stops.Feed{Source: "a", ID: "b"},
 		Trigger:       stops.Condition{To: common.Address{8}, Data: []byte{9}, Word: 10, Op: 3, Signed: true, Value: big.NewInt(11), ViewGas: 12, Append: stops.Feed{Source: "c", ID: "d"}},
 		Preconditions: []stops.Condition{{Op: 1, Signed: true, Value: big.NewInt(13)}, {Op: 6, Enforced: true, Value: big.NewInt(14), Data: make([]byte, 32)}},
 	}
@@ -170,7 +170,7 @@ func encoded(change func(*stops.Order)) resolver.Reply {
 
 func TestEveryFieldIsDecoded(t *testing.T) {
 	n := func(n uint64) uint256.Int { return *uint256.NewInt(n) }
-	want := resolver.Answer{Version: n(15), Spec: &order.Spec{
+	want := resolver.Answer{Version: n(15), Intent: n(16), Spec: &order.Spec{
 		Call: order.Call{To: common.Address{1}, Data: []byte{2}, Value: n(3)}, GasLimit: 4, MaxFee: n(5), Priority: order.Low,
 		NotBefore: 6e6, ExpiresAt: 7e6, Append: &order.Feed{Source: "a", ID: "b"},
 		Trigger: &order.Condition{

@@ -182,7 +182,7 @@ func answerOf(w *want, reply resolver.Reply) wire.Answer {
 	case answer.Spec == nil:
 		return wire.Answer{Subject: w.subject, Kind: wire.OwesNothing}
 	default:
-		return wire.Answer{Subject: w.subject, Kind: wire.OwesOrder, Version: answer.Version.Bytes32(), Spec: answer.Spec}
+		return wire.Answer{Subject: w.subject, Kind: wire.OwesOrder, Version: answer.Version.Bytes32(), Spec: answer.Spec, Intent: answer.Intent.Bytes32()}
 	}
 }
 

@@ -34,11 +34,21 @@ type stop struct {
 	dueAtOnce bool
 	// oblivious means that the resolver goes on owing the first trade after it has taken effect.
 	oblivious bool
-	// accrues means that its terms change in every block, with no log.
+	// accrues means that its terms change in every block, with no log. intent says what the resolver then declares.
 	accrues bool
+	intent  intent
 	// flaw, unless nil, is what the resolver does in place of an answer.
 	flaw *resolver.Reply
 }
+
+type intent uint8
+
+const (
+	noIntent intent = iota
+	// wholeIntent covers all that a trader can change, and falseIntent none of it.
+	wholeIntent
+	falseIntent
+)
 
 // stopBook is immutable once a block may have taken it.
 type stopBook map[uint64]stop
@@ -121,7 +131,8 @@ type owed struct {
 	id, version uint64
 	stop
 	// by is the resolver, each of which writes its calls differently.
-	by byte
+	by       byte
+	interest uint64
 }
 
 // tradeName is the start of the label of each call that makes a version's trade.
@@ -145,23 +156,47 @@ func (v *venue) tradesBy(b *block) map[string]int {
 	return trades
 }
 
+// callsMade returns all that have taken effect.
+func (v *venue) callsMade() (calls []order.Call) {
+	for b := v.chain.head; b != nil; b = b.parent {
+		for _, r := range b.receipts {
+			calls = append(calls, r.effects()...)
+		}
+	}
+	return calls
+}
+
 const versionsPerOpening = 8
 
 func (v *venue) owedAt(b *block, id uint64, by common.Address) owed {
-	s := v.bookAt(b)[id]
+	s, interest := v.bookAt(b)[id], uint64(0)
 	if s.accrues {
-		s.edits += int(b.Number)
+		interest = b.Number
 	}
 	for made := range s.trades {
 		if version := uint64(s.opening*versionsPerOpening + made); s.oblivious || s.flaw != nil || v.tradesBy(b)[tradeName(id, version)] == 0 {
-			return owed{id, version, s, by[0]}
+			return owed{id, version, s, by[0], interest}
 		}
 	}
 	return owed{}
 }
 
 func (o owed) call() order.Call {
-	return order.Call{To: exchange, Data: fmt.Appendf(callData(trade, byte(o.id%positions), anyPrice), "%sedit %d by %d.", tradeName(o.id, o.version), o.edits, o.by)}
+	return order.Call{To: exchange, Data: fmt.Appendf(callData(trade, byte(o.id%positions), anyPrice), "%swith %d.", o.asTraderHasIt(), o.interest)}
+}
+
+func (o owed) asTraderHasIt() string {
+	return fmt.Sprintf("%sedit %d by %d ", tradeName(o.id, o.version), o.edits, o.by)
+}
+
+// differsInInterestAtMost reports whether a spec has its terms, as they were at any block.
+func (o owed) differsInInterestAtMost(spec *order.Spec) bool {
+	return o.trades > 0 && o.flaw == nil && strings.Contains(string(spec.Call.Data), o.asTraderHasIt())
+}
+
+// allows reports whether a call that has been signed may still be mined.
+func (o owed) allows(spec *order.Spec) bool {
+	return o.isIn(spec) || o.intent != noIntent && o.differsInInterestAtMost(spec)
 }
 
 func (o owed) trigger() *order.Condition {
@@ -182,7 +217,7 @@ func (v *venue) encode(o owed) resolver.Reply {
 		return *o.flaw
 	}
 	if _, known := v.encoded[o]; !known {
-		answer := stops.Order{To: exchange, Data: o.call().Data}
+		answer := stops.Order{To: exchange, Data: o.call().Data, Intent: stops.Word([...]uint64{wholeIntent: 1 + uint64(o.edits), falseIntent: 1}[o.intent])}
 		if c := o.trigger(); c != nil {
 			answer.Trigger = stops.Condition{To: c.Probe.To, Data: c.Probe.Data, Op: uint8(c.Op), Signed: c.Signed, Value: c.Value.ToBig()}
 		}

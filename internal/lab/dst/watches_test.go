@@ -19,7 +19,7 @@ import (
 // A watch's runs are orders, so every rule holds for them. These are added:
 //
 //   - No version of a subject trades twice.
-//   - A run has only terms that the resolver gave, and is signed only if it gave them lately.
+//   - A run has only terms that the resolver gave, and is signed only if it gave them lately. With an intent, a fee bump may have old interest.
 //   - Once faults end, each subject that the chain shows as open is soon armed on its present terms, or shown with a true reason.
 //     The slow round takes an hour here, so it mends nothing, unless a story says otherwise.
 
@@ -33,8 +33,9 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 		return
 	}
 	_, subject := order.RunOf(r.key)
+	fits := owed.isIn
 	gave := func(b *block) bool {
-		return slices.ContainsFunc([]common.Address{{1}, {2}}, func(by common.Address) bool { return v.owedAt(b, stopID(subject), by).isIn(o.Spec) })
+		return slices.ContainsFunc([]common.Address{{1}, {2}}, func(by common.Address) bool { return fits(v.owedAt(b, stopID(subject), by), o.Spec) })
 	}
 	if o.Adoption != nil {
 		return
@@ -45,7 +46,7 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 		r.cancelling = r.cancelling || slices.ContainsFunc(v.chain.atHeight[number], func(b *block) bool {
 			now := v.owedAt(b, stopID(subject), common.Address{})
 			name := tradeName(now.id, now.version)
-			return !bytes.Contains(o.Spec.Call.Data, []byte(name)) || v.tradesBy(b)[name] > 0 || isSigned && !v.owedAt(b, stopID(subject), v.definition.Resolver).isIn(o.Spec)
+			return !bytes.Contains(o.Spec.Call.Data, []byte(name)) || v.tradesBy(b)[name] > 0 || isSigned && !v.owedAt(b, stopID(subject), v.definition.Resolver).allows(o.Spec)
 		})
 	}
 	if !slices.ContainsFunc(r.sent, o.Spec.Equal) {
@@ -57,6 +58,9 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 	bumped := old.HasSlot() && o.HasSlot() && o.Slot() == old.Slot() && !o.Ended() && len(o.Attempts) > len(old.Attempts) && o.Newest().Kind == order.FeeBump
 	if r.unreplayed = r.unreplayed && o.Spec.Equal(old.Spec); !bumped && (!o.HasSlot() || old.HasSlot() || o.SignedIn == 0 || old.TryIn(o.Slot()) >= 0) {
 		return
+	}
+	if bumped {
+		fits = owed.allows
 	}
 	// The answer's block may itself be max_head_age old, and the check follows it. A halted or idle chain's head is never too old.
 	since := k.w.now - 2*v.chain.MaxHeadAge - k.w.tuning.MaxCheckAge - time.Second
@@ -108,7 +112,9 @@ func (w *world) unarmed() string {
 		runs := slices.DeleteFunc(slices.Clone(w.checker.records), func(r *record) bool {
 			return !strings.HasPrefix(r.key, order.RunPrefix(v.definition.Name, subject)) || r.order() == nil
 		})
-		armed := slices.ContainsFunc(runs, func(r *record) bool { return !r.order().Ended() && o.isIn(r.order().Spec) })
+		armed := slices.ContainsFunc(runs, func(r *record) bool {
+			return !r.order().Ended() && (o.isIn(r.order().Spec) || o.accrues && o.differsInInterestAtMost(r.order().Spec))
+		})
 		failed := slices.ContainsFunc(runs, func(r *record) bool { return r.order().State == order.Failed })
 		if ![order.SubjectStates]bool{
 			order.Armed:      armed && (o.trigger() != nil && !head.market.satisfies(o.trigger()) || v.tradesBy(head)[tradeName(id, o.version)] > 0),
@@ -181,6 +187,9 @@ func (w *world) tradeOnChain() {
 		// An opening that a reorg has undone may have been signed for, so none is numbered twice.
 		w.labels++
 		s = stop{opening: w.labels, trades: pick(w, 1, 1, 3), below: near, dueAtOnce: w.chance(0.2), oblivious: w.chance(0.15)}
+		if w.chance(0.25) {
+			s.accrues, s.intent = true, pick(w, noIntent, wholeIntent, wholeIntent)
+		}
 	case w.chance(0.3):
 		s.trades = 0
 	case w.chance(0.2):
@@ -194,6 +203,12 @@ func (w *world) tradeOnChain() {
 func (v *venue) limitRuns(most int) {
 	changed := *v.definition
 	changed.MaxRuns = most
+	v.definition = &changed
+}
+
+func (v *venue) changeResolver() {
+	changed := *v.definition
+	changed.Resolver[0] = 3 - changed.Resolver[0]
 	v.definition = &changed
 }
 
@@ -218,11 +233,7 @@ var watchFaults = []fault{
 			}
 		}
 	}},
-	{"changed resolver", 1, func(w *world) {
-		changed := *w.venue.definition
-		changed.Resolver[0] = 3 - changed.Resolver[0]
-		w.venue.definition = &changed
-	}},
+	{"changed resolver", 1, func(w *world) { w.venue.changeResolver() }},
 	{"removed watch", 1, func(w *world) { w.venue.unwantedUntil = w.now + w.upTo(3*time.Second) }},
 	{"few runs", 1, func(w *world) { w.venue.limitRuns(1 + w.rand.IntN(6)) }},
 	{"flood of dust", 1, func(w *world) {
@@ -376,6 +387,34 @@ func TestOnlyARunThatIsStillOwedIsBumpedIntoABlock(t *testing.T) {
 	}
 }
 
+// Bug 640.
+func TestARunWhoseDataMovesIsBumpedWhileItsIntentStands(t *testing.T) {
+	accruing := stop{opening: 1, trades: 1, dueAtOnce: true, accrues: true, intent: wholeIntent}
+	for name, change := range map[string]func(*venue){
+		"owed":   func(*venue) {},
+		"closed": func(v *venue) { v.set(0, stop{opening: 1}) },
+		"moved": func(v *venue) {
+			v.set(0, stop{opening: 1, edits: 1, trades: 1, below: -5, accrues: true, intent: wholeIntent})
+		},
+		"moved, with no intent":    func(v *venue) { v.set(0, stop{opening: 1, edits: 1, trades: 1, below: -5, accrues: true}) },
+		"owed by another resolver": func(v *venue) { v.changeResolver() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			watchedScenario(t, func(w *world, v *venue) {
+				v.chain.tipFloor = 50 * usualTip
+				w.putStop(0, accruing)
+				w.await("its signature", func() bool { return len(w.checker.slots) > 0 })
+				first := w.checker.records[0].order().Spec.Call
+				change(v)
+				w.run(40 * time.Second)
+				made := v.callsMade()
+				require((len(made) == 1) == strings.HasPrefix(name, "owed") && slices.ContainsFunc(made, first.Equal) == (name == "owed"), "after %q, the trades are %v", first.Data, made)
+				w.awaitArmed(10 * time.Second)
+			})
+		})
+	}
+}
+
 func TestARunThatIsNoLongerOwedIsNotMinedBehindAStuckCall(t *testing.T) {
 	watchedScenario(t, func(w *world, v *venue) {
 		v.chain.shunned = everything
@@ -418,6 +457,14 @@ func TestTheRulesOfWatchesCatchPlantedViolations(t *testing.T) {
 			v.faults[v.chain.nodes[0]] = logFaults{drops: true}
 			w.putStop(0, stop{opening: 1, trades: 1, below: -5})
 			w.awaitArmed(10 * time.Second)
+		},
+		"terms that the resolver has long stopped giving": func(w *world, v *venue) {
+			w.heal()
+			v.chain.shunned = everything
+			w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true, accrues: true, intent: falseIntent})
+			w.await("its signature", func() bool { return len(w.checker.slots) > 0 })
+			w.putStop(0, stop{opening: 1, edits: 1, trades: 1, below: -5, accrues: true, intent: falseIntent})
+			w.run(time.Minute)
 		},
 		"terms that the resolver did not give": func(w *world, v *venue) {
 			v.chain.nodes[0].tell(wrongPrice)

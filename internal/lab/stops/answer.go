@@ -38,6 +38,7 @@ type Order struct {
 	Preconditions        []Condition
 	NotBefore, ExpiresAt uint64
 	Append               Feed
+	Intent               common.Hash
 }
 
 // Answer returns what a resolver would, as go-ethereum encodes it.

@@ -209,7 +209,7 @@ func (l *Leader) isOvertaken(w *watchState, s order.Subject, report *wire.Resolv
 
 // hearAnswer completes an answer as the log is to have it, and reports whether the log needs it.
 func (l *Leader) hearAnswer(w *watchState, a *wire.Answer, report *wire.Resolved) (needed bool) {
-	l.completeAnswer(a)
+	l.completeAnswer(w.Watch.Watch, a)
 	w.heard[a.Subject] = heard{a.Terms, report.At, min(report.Stamp, l.now.Monotonic)}
 	w.answered(a.Subject, report.At.Number)
 	plan := l.ledger.Plan(w.Watch, report.At, a, l.now.Wall)
@@ -223,7 +223,7 @@ func (l *Leader) hearAnswer(w *watchState, a *wire.Answer, report *wire.Resolved
 }
 
 // completeAnswer gives an order its present meaning, and the answer its digest. Builds may differ in that, so the log carries it.
-func (l *Leader) completeAnswer(a *wire.Answer) {
+func (l *Leader) completeAnswer(w *order.Watch, a *wire.Answer) {
 	if a.Kind == wire.OwesOrder {
 		var disputed bool
 		if a.Spec, disputed = l.routed(&wire.Submission{Spec: a.Spec, Meaning: a.Meaning}); disputed {
@@ -232,8 +232,10 @@ func (l *Leader) completeAnswer(a *wire.Answer) {
 	}
 	if a.Kind != wire.OwesOrder {
 		a.Spec = nil
+	} else if a.Intent != (common.Hash{}) { // Another resolver may mean something else by it.
+		a.Intent = sha256.Sum256(slices.Concat(w.Resolver[:], a.Spec.Call.To[:], a.Intent[:]))
 	}
-	encoded, _ := (&wire.Answer{Kind: a.Kind, Version: a.Version, Spec: a.Spec}).MarshalMsg(nil) // Encoding to memory cannot fail.
+	encoded, _ := (&wire.Answer{Kind: a.Kind, Version: a.Version, Spec: a.Spec, Intent: a.Intent}).MarshalMsg(nil) // Encoding to memory cannot fail.
 	a.Terms, a.Meaning, a.NoRoom = sha256.Sum256(encoded), nil, false
 }
 

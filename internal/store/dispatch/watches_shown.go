@@ -156,7 +156,7 @@ func (l *Leader) suppose(q *wire.WatchQuery) *wire.Reply {
 		if !l.ledger.IsAnswerFor(q.Change.To, &a) {
 			continue
 		}
-		l.completeAnswer(&a)
+		l.completeAnswer(q.Change.To, &a)
 		would, again := l.ledger.Suppose(q.Change.To, &a, l.now.Wall)
 		view := l.subjectView(q.Change.To, a.Subject, cmp.Or(would, &subject.Record{State: order.Closed})) // It may be due to be forgotten.
 		view.TradesAgain = again

@@ -67,6 +67,7 @@ type Plan struct {
 	Cancel []*order.Order
 	Action Action
 	Run    *order.Order
+	intent common.Hash
 }
 
 // Changes reports whether carrying the plan out would change anything. was is what Decide was given.
@@ -89,7 +90,7 @@ func Decide(was *Record, on Occasion, world World) Plan {
 	}
 	r.dropEnded(world)
 	r.hear(on, world)
-	p := Plan{Record: r}
+	p := Plan{Record: r, intent: on.Intent}
 	if on.Kind != wire.OwesUnknown {
 		p.leave(on, world)
 	}
@@ -147,28 +148,14 @@ func (p *Plan) leave(on Occasion, world World) {
 	}
 	for i := range p.Record.Open {
 		run := &p.Record.Open[i]
-		keepsVersion := on.Kind == wire.OwesOrder && run.Version == on.Version
-		if keepsVersion && run.Terms != on.Terms && onlyExtends(on.Spec, world.Run(run.ID)) {
-			run.Terms = on.Terms
-		}
-		note(&run.Left, !keepsVersion)
-		note(&run.Disowned, !keepsVersion || run.Terms != on.Terms)
+		note(&run.Left, on.Kind != wire.OwesOrder || run.Version != on.Version)
+		note(&run.Disowned, !run.isOwedBy(&on.Answer, world.Run(run.ID)))
 		if run.overstays(world) {
 			p.Cancel = append(p.Cancel, world.Run(run.ID))
 		}
 	}
 	for p.cancelFirst(world, func(run Run) bool { return run.Left != (order.BlockRef{}) && world.Final(run.Left) }) {
 	}
-}
-
-// onlyExtends reports whether an answer's order is what a run has been signed for, but for a later expiry. That call is still owed.
-func onlyExtends(owed *order.Spec, o *order.Order) bool {
-	if !o.HasSlot() || o.Spec.ExpiresAt == 0 || owed.ExpiresAt < o.Spec.ExpiresAt {
-		return false
-	}
-	same := *owed
-	same.Key, same.Revision, same.MinBlock, same.ExpiresAt = o.Spec.Key, o.Spec.Revision, o.Spec.MinBlock, o.Spec.ExpiresAt
-	return same.Equal(o.Spec)
 }
 
 // cancelFirst cancels the oldest chosen run that is unsigned, and reports whether there was one.
@@ -205,9 +192,9 @@ func (p *Plan) owe(on Occasion, world World) {
 	}
 	o := world.Run(run.ID)
 	switch r.show(order.Armed, ""); {
-	case run.Terms == on.Terms && o.Hold != order.Unreplayed:
+	case run.isOwedBy(&on.Answer, o) && o.Hold != order.Unreplayed:
 	case o.HasSlot() || slices.Contains(p.Cancel, o):
-		r.show(order.Outdated, "its run was signed before the terms changed")
+		r.show(order.Outdated, "its run was signed before the terms changed; if they move by themselves, the resolver should give an intent")
 	default:
 		p.Action, p.Run = Revise, o
 	}
@@ -253,9 +240,9 @@ func (p *Plan) Submitted(status wire.Status, o *order.Order) {
 	case !status.Accepted():
 		r.show(order.Outdated, "its run cannot take the new terms yet")
 	case p.Action == Create:
-		r.Open = append(r.Open, Run{ID: o.ID, Version: r.Version, Terms: r.Terms})
+		r.Open = append(r.Open, Run{ID: o.ID, Version: r.Version, Terms: r.Terms, Intent: p.intent})
 	default:
 		run := r.RunOf(r.Version)
-		run.Terms, run.Revision, run.Disowned = r.Terms, o.NewestSpec().Revision, order.BlockRef{}
+		run.Terms, run.Intent, run.Revision, run.Disowned = r.Terms, p.intent, o.NewestSpec().Revision, order.BlockRef{}
 	}
 }

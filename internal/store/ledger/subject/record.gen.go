@@ -247,8 +247,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -273,6 +273,11 @@ func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Disowned.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Disowned")
+		return
+	}
+	o, err = (*packedHash)(&z.Intent).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Intent")
 		return
 	}
 	return
@@ -335,6 +340,14 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = (*packedHash)(&z.Intent).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Intent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -349,7 +362,7 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Run) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + (*packedHash)(&z.Version).Msgsize() + (*packedHash)(&z.Terms).Msgsize() + msgp.Uint64Size + z.Left.Msgsize() + z.Disowned.Msgsize()
+	s = 1 + z.ID.Msgsize() + (*packedHash)(&z.Version).Msgsize() + (*packedHash)(&z.Terms).Msgsize() + msgp.Uint64Size + z.Left.Msgsize() + z.Disowned.Msgsize() + (*packedHash)(&z.Intent).Msgsize()
 	return
 }
 

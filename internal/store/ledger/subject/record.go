@@ -11,6 +11,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 //go:generate go tool msgp -io=false -tests=false -unexported -o record.gen.go
@@ -50,17 +51,37 @@ type Run struct {
 	Left order.BlockRef
 	// Disowned, unless zero, is the block since which it has not owed its terms.
 	Disowned order.BlockRef
+	// Intent is that of the answer with its Terms.
+	Intent common.Hash
 }
 
-// Arms reports whether an order is on the terms of the last answer, which was given to a generation of its watch.
+// Arms reports whether an order is owed by the last answer, which was given to a generation of its watch. Only the call that it has signed
+// may be on other terms than that answer's.
 func (r *Record) Arms(o *order.Order, generation uint64) bool {
 	return r.State == order.Armed && r.Generation == generation &&
-		slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == o.ID && run.Terms == r.Terms && run.Revision == o.Spec.Revision })
+		slices.ContainsFunc(r.Open, func(run Run) bool {
+			return run.ID == o.ID && run.Revision == o.Spec.Revision && (run.Terms == r.Terms || o.HasSlot() && run.Disowned == order.BlockRef{})
+		})
 }
 
 // Disowns reports whether the resolver's last answer, not counting any that is unknown, differs from an open run's terms.
 func (r *Record) Disowns(id order.ID) bool {
 	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == id && run.Disowned != order.BlockRef{} })
+}
+
+// isOwedBy reports whether an answer owes the run as it is.
+func (run *Run) isOwedBy(a *wire.Answer, o *order.Order) bool {
+	if a.Kind != wire.OwesOrder || a.Version != run.Version {
+		return false
+	}
+	return a.Terms == run.Terms || o.HasSlot() && a.Intent == run.Intent && (a.Intent != common.Hash{} || onlyExtends(a.Spec, o.Spec))
+}
+
+// onlyExtends reports whether an answer's order is what a run has been signed for, but for a later expiry.
+func onlyExtends(owed, signed *order.Spec) bool {
+	same := *owed
+	same.Key, same.Revision, same.MinBlock, same.ExpiresAt = signed.Key, signed.Revision, signed.MinBlock, signed.ExpiresAt
+	return signed.ExpiresAt != 0 && owed.ExpiresAt >= signed.ExpiresAt && same.Equal(signed)
 }
 
 // overstays reports whether a run has been disowned for some blocks, and has a call that has yet to be mined.
