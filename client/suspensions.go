@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"iter"
 	"net/http"
 	"time"
 
@@ -20,6 +22,9 @@ type SuspendInput struct {
 	Selector hexutil.Bytes `json:"selector,omitzero" jsonschema:"maxLength=10"`
 	// Prefix is the start of their keys.
 	Prefix string `json:"prefix,omitzero" jsonschema:"format=name"`
+	// Ahead sets it for orders that are yet to come. Otherwise it is refused as a slip unless it covers an unsigned order, or has no prefix
+	// and the allow list names its contract and function.
+	Ahead bool `json:"ahead,omitzero"`
 }
 
 // Suspension is one that is in force, as the shards that answer have it.
@@ -40,12 +45,16 @@ type Suspension struct {
 	Stopped *Stopped `json:"stopped,omitzero"`
 }
 
-// Stopped counts the open orders that a suspension has kept back, but for watches' runs.
+// Stopped counts the open orders that a suspension keeps back.
 type Stopped struct {
-	// WouldHaveGone are those that a lift can cancel: the Passed ones, and those that are due and have no verdict.
+	// Covered are all the unsigned orders that it covers, whether they are due or not.
+	Covered int `json:"covered"`
+	// WouldHaveGone are the Passed ones, and those that are due and have no verdict.
 	WouldHaveGone int `json:"would_have_gone"`
 	// Passed have passed a check since it was set.
 	Passed int `json:"passed"`
+	// Runs are those of WouldHaveGone that a watch keeps. No lift cancels them: each goes if its resolver still owes it.
+	Runs int `json:"runs"`
 	// Failing are due, and their checks have only failed. Any lift releases them.
 	Failing int `json:"failing"`
 }
@@ -89,4 +98,29 @@ func (c *Client) Suspend(ctx context.Context, input SuspendInput) (*SuspensionLi
 // Lift needs an admin token, and is safe to repeat. It returns the suspensions that are left.
 func (c *Client) Lift(ctx context.Context, input LiftInput) (*SuspensionList, error) {
 	return change[SuspensionList](ctx, c, http.MethodPost, "/v1/suspensions/lift", input)
+}
+
+// Rehearsed yields the orders that a suspension covers, and that are due or would have gone: those that are open, and then those that
+// have failed since it was set. It reads through the whole history. An error is the last item.
+func (c *Client) Rehearsed(ctx context.Context, s *Suspension) iter.Seq2[*Order, error] {
+	wanted := func(o *Order) bool {
+		covered := o.ChainID == s.ChainID && (s.Contract == common.Address{} || s.Contract == o.To) && bytes.HasPrefix(o.Data, s.Selector)
+		return covered && o.Nonce == nil && (o.State == Queued || o.WouldHaveGone != nil) && (o.EndedAt.IsZero() || o.EndedAt.After(s.Set.At))
+	}
+	return func(yield func(*Order, error) bool) {
+		seen := map[string]bool{} // One that fails meanwhile is in both lists.
+		for _, state := range []State{"", Failed} {
+			for o, err := range c.List(ctx, Filter{Prefix: s.Prefix, State: state}) {
+				if err != nil {
+					yield(nil, err)
+					return
+				}
+				if wanted(o) && !seen[o.Key] {
+					if seen[o.Key] = true; !yield(o, nil) {
+						return
+					}
+				}
+			}
+		}
+	}
 }

@@ -12,8 +12,10 @@ It is [sifted](blocked-stops.md) until it passes, and the order records its firs
 | Which orders would have gone? | Those that have passed, and those that are due with no verdict | Only the passed: an outage of the endpoints would release trades that the other keeper has made. All that are due: a stop-limit whose limit never held would be cancelled, and its trader left bare. |
 | Does a revision forget a pass? | No | The other keeper may have made the key's trade on its earlier terms. |
 | How is a pass tied to its suspension? | By the indexes of their log entries. It counts until the chain has no suspension. | Only for those set by then: a tester replaced one, and its passed stops traded. By time: clocks can go back. By clearing it at the lift: that would change every order that is released. |
-| Does a lift cancel a watch's runs? | No, and it does not count them | The watch would make another at once. A run needs a fresh answer, so its resolver already knows what has traded. |
+| Does a lift cancel a watch's runs? | No. They are counted, and named apart ([686](bug-686-runs-were-not-counted.md)). | The watch would make another at once. A run needs a fresh answer, so its resolver already knows what has traded. |
 | Does a removed watch suspend its runs? | No, it [cancels them](watches-in-the-ledger.md) | Nothing would ever resolve them again, so releasing them could only sign stale terms. |
+| What does `add` take for a slip? | [One that neither the allow list nor an order bears out](bug-687-a-suspension-of-nothing.md) | |
+| Where is the report made? | In the Go client, from the listings of open and of failed orders | A list kept by the suspension: a write for each pass, for a report that is read a few times. Open orders alone: beside a live keeper most that passed are soon cancelled, by their client or their watch. |
 | Are top-ups covered? | No | What is signed may need them to finish. |
 | What stops a delayed copy of a lift? | It names the entry that set the suspension, in each shard | By name alone it would end the next suspension of that name. A delayed `add` only suspends again, so it needs no such read, and works with a shard down. |
 | Cancelling a million orders | 4,096 to an entry, with the suspension in force until the last | |
@@ -32,4 +34,4 @@ The first run panicked: a sift took every order for a stop.
 - Orders are sifted alone, so the rehearsal shows both members of an `oco` set as passing, and nothing that waits `after` another.
 - `suspend list` visits every unsigned order under the leader's lock, and it and `lift` need every shard.
 - A restore brings back the backup's suspensions. The recovery leaves the chain paused.
-- The page shows only the warning. There is no report beyond each order's `would_have_gone` and the counts.
+- The report needs its suspension in force, and goes through every order ever saved, since no index has the failed ones.

@@ -21,7 +21,7 @@ This page is of 2027-01-10, with the second guard, blocked stops, watches and su
 | Watches | About 3,700 trades through 400 reorgs and four restores. Eight finds, with a double and two unwanted trades, are mended but for bug 640. | The Aave and Morpho resolvers, feeds, upgrades |
 | Suspensions | About 25,000 orders. Two finds are mended, and one of them could have doubled another keeper's trade. Their mends were checked only by the tester's scripts. | Restores, upgrades, reorgs, anvil |
 
-Two finds in suspensions are only documented: its counts leave out a watch's runs, and one that matches nothing is accepted.
+Two finds in suspensions were mended later: [its counts left out a watch's runs](bug-686-runs-were-not-counted.md), and [one that matched nothing was accepted](bug-687-a-suspension-of-nothing.md).
 No tester tried the fixes of bugs 376, 516, 582, 591 and 624 on real processes. The invariants of watches and blocked stops were written with their code or after it, and not before.
 
 All 16 runs of the scripts for bugs 28, 34 and 222 to 224 exit 0 at 6cda6de6. One of bug 223's fails about one run in 36, on version 7 too: it allows 800 ms where a check lasts a second. At 1,300 ms neither build failed in 24 or more. The manual had not stated that second, and now does.

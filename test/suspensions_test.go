@@ -31,7 +31,9 @@ func TestARehearsalSignsNothingOnAnyShardUntilItIsLifted(t *testing.T) {
 			c := startCluster(t, devnet.Options{Layout: devnet.Layout{Shards: 2, Keys: 2, Guard: guarded}})
 			c.confirm(c.trades("before", 4)...)
 			c.suspend("add rehearsal --chain 9001", true, "all orders")
-			c.suspend("add late --chain 9001 --prefix late-", true, `keys from "late-"`)
+			c.suspend("add late --chain 9001 --prefix late-", false, "would cover no unsigned order", "ahead")
+			c.suspend("add late --chain 9001 --prefix late- --ahead", true, `keys from "late-"`)
+			c.suspend("add late --chain 9001 --prefix late-", true)
 			due, stops := c.submit(c.trades("due", 8)...), c.stops(8)
 			must.Do(t, c.Kill("store-1"))
 			must.Do(t, c.Restart("store-1"))
@@ -45,7 +47,10 @@ func TestARehearsalSignsNothingOnAnyShardUntilItIsLifted(t *testing.T) {
 				t.Errorf("the stop is %+v", o)
 			}
 
-			c.suspend("lift rehearsal", false, "16 would have gone", "--release")
+			must.Get(c.api.Cancel(c.ctx(), due[0]))
+			c.suspend("report rehearsal", true, slices.Concat(due, stops, []string{"cancelled"})...)
+			c.suspend("add slip --chain 9001 --function exectue(uint256)", false, "not named in the allow list")
+			c.suspend("lift rehearsal", false, "15 would have gone", "--release")
 			c.suspend("lift rehearsal --cancel", true, "Lifted")
 			for _, key := range slices.Concat(due, stops) {
 				c.fails(key, "cancelled")

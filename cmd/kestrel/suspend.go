@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -14,9 +15,10 @@ import (
 )
 
 type suspendCommand struct {
-	Add  suspendAddCommand  `cmd:"" help:"Sign none of a chain's orders, or of those that the flags choose. They are still accepted and checked."`
-	List suspendListCommand `cmd:"" help:"Show each suspension, and count the orders that would have gone."`
-	Lift suspendLiftCommand `cmd:"" help:"End a suspension, and release or cancel the orders that would have gone."`
+	Add    suspendAddCommand    `cmd:"" help:"Sign none of a chain's orders, or of those that the flags choose. They are still accepted and checked."`
+	List   suspendListCommand   `cmd:"" help:"Show each suspension, and count the orders that would have gone."`
+	Report suspendReportCommand `cmd:"" help:"List the orders that would have gone under a suspension, and when."`
+	Lift   suspendLiftCommand   `cmd:"" help:"End a suspension, and release or cancel the orders that would have gone."`
 }
 
 type suspendAddCommand struct {
@@ -25,11 +27,12 @@ type suspendAddCommand struct {
 	Contract *config.Address  `placeholder:"ADDRESS" help:"Only the orders that call this."`
 	Function *config.Selector `placeholder:"SIGNATURE" help:"Only those that call this, such as 'liquidate(address)' or 0x2f865568."`
 	Prefix   *string          `help:"Only those whose keys start with this."`
+	Ahead    bool             `help:"Set it although it matches no order yet."`
 	apiFlags
 }
 
 func (c *suspendAddCommand) Run(ctx context.Context) error {
-	input := client.SuspendInput{Name: c.Name, ChainID: c.ChainID, Contract: (*common.Address)(c.Contract)}
+	input := client.SuspendInput{Name: c.Name, ChainID: c.ChainID, Contract: (*common.Address)(c.Contract), Ahead: c.Ahead}
 	if c.Function != nil && !c.Function.Any {
 		input.Selector = c.Function.Bytes[:]
 	}
@@ -51,6 +54,33 @@ func (c *suspendListCommand) Run(ctx context.Context) error {
 	})
 }
 
+// suspensionsNamed returns more than one if shards differ on what the name covers.
+func suspensionsNamed(ctx context.Context, api *client.Client, name string) (*client.SuspensionList, error) {
+	list, err := api.Suspensions(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if list.Suspensions = slices.DeleteFunc(list.Suspensions, func(s client.Suspension) bool { return s.Name != name }); len(list.Suspensions) == 0 {
+		return nil, fmt.Errorf("there is no suspension named %q", name)
+	}
+	return list, nil
+}
+
+type suspendReportCommand struct {
+	Name string `arg:"" help:"The suspension's name."`
+	apiFlags
+}
+
+func (c *suspendReportCommand) Run(ctx context.Context) error {
+	return listAPI(ctx, &c.apiFlags, 0, tables.Rehearsal, func(ctx context.Context, api *client.Client) iter.Seq2[*client.Order, error] {
+		list, err := suspensionsNamed(ctx, api, c.Name)
+		if err != nil {
+			return func(yield func(*client.Order, error) bool) { yield(nil, err) }
+		}
+		return api.Rehearsed(ctx, &list.Suspensions[0])
+	})
+}
+
 type suspendLiftCommand struct {
 	Name    string `arg:"" help:"The suspension's name."`
 	Release bool   `xor:"orders" help:"Let the orders that would have gone be checked and signed."`
@@ -62,18 +92,15 @@ func (c *suspendLiftCommand) Run(ctx context.Context) error {
 	return c.withClient(func(api *client.Client) error {
 		ctx, cancel := c.trying(ctx)
 		defer cancel()
-		list, err := api.Suspensions(ctx)
+		list, err := suspensionsNamed(ctx, api, c.Name)
 		if err != nil {
 			return err
-		}
-		if list.Suspensions = slices.DeleteFunc(list.Suspensions, func(s client.Suspension) bool { return s.Name != c.Name }); len(list.Suspensions) == 0 {
-			return fmt.Errorf("there is no suspension named %q", c.Name)
 		}
 		if err := printAnswer(&c.apiFlags, tables.Suspensions, list); err != nil {
 			return err
 		}
 		input := client.LiftInput{Name: c.Name, SetIn: make([]uint64, len(list.Suspensions[0].SetIn)), Orders: client.LiftReleases}
-		for _, s := range list.Suspensions { // Shards may differ on what the name covers.
+		for _, s := range list.Suspensions {
 			for shard, setIn := range s.SetIn {
 				input.SetIn[shard] = max(input.SetIn[shard], setIn)
 			}

@@ -81,8 +81,12 @@ func (s *Suspension) Failed(o *Order) bool {
 	return o.Rehearsal != nil && o.Rehearsal.FailedIn >= s.SetIn
 }
 
-// HasStopped reports whether an open order without a slot would have gone but for the suspension. One that is due and has no verdict is taken to.
-// A watch's run is not: its resolver knows whether another keeper has made that trade.
+// WouldHaveGone reports whether an open order without a slot would have gone but for the suspension. One that is due and has no verdict is taken to.
+func (s *Suspension) WouldHaveGone(o *Order) bool {
+	return s.Covers(o.Spec) && (s.Passed(o) || o.State == Queued && !s.Failed(o))
+}
+
+// HasStopped reports whether a lift that cancels takes an order. It spares a watch's run, whose resolver knows whether another keeper has made that trade.
 func (s *Suspension) HasStopped(o *Order) bool {
-	return s.Covers(o.Spec) && !IsRunKey(o.Spec.Key) && (s.Passed(o) || o.State == Queued && !s.Failed(o))
+	return s.WouldHaveGone(o) && !IsRunKey(o.Spec.Key)
 }

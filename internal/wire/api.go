@@ -49,6 +49,8 @@ type Request struct {
 	Suspend *order.Suspension
 	Lift    *Lift
 	Stopped bool
+	// Proposed, with Stopped, is a suspension that is not set. It is counted as the last of them.
+	Proposed *order.Suspension
 }
 
 // Audience is what a webhook's table says of the keys that it gets.

@@ -19,6 +19,8 @@ type SuspensionView struct {
 	// Stopped counts the open orders that would have gone, Passed those of them whose checks have passed, and Failing the due orders
 	// whose checks have only failed. Only the answer to Request.Stopped has them.
 	Stopped, Passed, Failing int
+	// Runs counts those of Stopped that no lift cancels, and Covered every unsigned order that it covers.
+	Runs, Covered int
 }
 
 // ForSuspension means that a suspension covers the order.

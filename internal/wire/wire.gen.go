@@ -14090,8 +14090,8 @@ func (z *Report) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
@@ -14256,6 +14256,15 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Lift.Cancel)
 	}
 	o = msgp.AppendBool(o, z.Stopped)
+	if z.Proposed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Proposed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Proposed")
+			return
+		}
+	}
 	return
 }
 
@@ -14808,6 +14817,25 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Proposed = nil
+		} else {
+			if z.Proposed == nil {
+				z.Proposed = new(order.Suspension)
+			}
+			bts, err = z.Proposed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Proposed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -14913,6 +14941,11 @@ func (z *Request) Msgsize() (s int) {
 		s += 1 + msgp.StringPrefixSize + len(z.Lift.Name) + msgp.Uint64Size + msgp.BoolSize
 	}
 	s += msgp.BoolSize
+	if z.Proposed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Proposed.Msgsize()
+	}
 	return
 }
 
@@ -17712,8 +17745,8 @@ func (z Support) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SuspensionView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	if z.Suspension == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -17726,6 +17759,8 @@ func (z *SuspensionView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Stopped)
 	o = msgp.AppendInt(o, z.Passed)
 	o = msgp.AppendInt(o, z.Failing)
+	o = msgp.AppendInt(o, z.Runs)
+	o = msgp.AppendInt(o, z.Covered)
 	return
 }
 
@@ -17781,6 +17816,22 @@ func (z *SuspensionView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Runs, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Covered, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Covered")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -17801,7 +17852,7 @@ func (z *SuspensionView) Msgsize() (s int) {
 	} else {
 		s += z.Suspension.Msgsize()
 	}
-	s += msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s += msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 

@@ -21,6 +21,9 @@ const roots = [
   "Status",
   "Recovery",
   "SubjectPage",
+  "SubjectRuns",
+  "SuspendInput",
+  "SuspensionList",
 ];
 const renamed: Record<string, string> = { OrderInput: "NewOrder", SettingsInput: "Settings", Event: "OrderEvent" };
 /** The schemas that are not generated: plain values, and those that types.ts declares. */
@@ -99,7 +102,7 @@ const types = await Promise.all(
 const imports = 'import type { Address, Condition, Hex } from "./types.ts";\n';
 writeFileSync("clients/typescript/src/types.gen.ts", [banner + imports, ...types].join("\n"));
 
-/** The client never sends these, so an order may have methods with their fields' names. */
+/** An order may have methods with the names of these inputs' fields. */
 const unsent = ["WatchInput", "PreviewInput", "RemoveInput", "SuspendInput", "LiftInput"];
 const inputs = Object.entries(described).flatMap(([name, schema]) =>
   name.endsWith("Input") && !unsent.includes(name) ? Object.keys(schema.properties ?? {}).map(camelCase) : [],

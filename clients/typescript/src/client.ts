@@ -21,6 +21,9 @@ import type {
   Settings,
   State,
   Status,
+  SuspendInput,
+  Suspension,
+  SuspensionList,
 } from "./types.ts";
 
 /** How long one executor holds a wait, and so the most that its hanging can cost. */
@@ -198,6 +201,30 @@ export class Kestrel {
   /** `setLane` for a whole chain. */
   setChain(chainId: number, settings: Settings, options?: CallOptions): Promise<Chain> {
     return this.#set(`/v1/chains/${chainId}`, settings, options);
+  }
+
+  /** Returns the suspensions that are in force, with their counts. */
+  async suspensions(options?: CallOptions): Promise<Suspension[]> {
+    return (await this.#look<SuspensionList>("/v1/suspensions", options)).suspensions;
+  }
+
+  /** Needs an admin token. Once it has resolved, no order that it covers is signed. Returns all suspensions. */
+  suspend(suspension: SuspendInput, options?: CallOptions): Promise<Suspension[]> {
+    return this.#changeSuspensions("add", suspension, options);
+  }
+
+  /**
+   * Ends one that `suspensions` or `suspend` has returned, and releases or cancels the orders that would have gone.
+   * Needs an admin token. Returns the suspensions that are left.
+   */
+  lift({ name, setIn }: Suspension, orders: "release" | "cancel", options?: CallOptions): Promise<Suspension[]> {
+    return this.#changeSuspensions("lift", { name, setIn, orders }, options);
+  }
+
+  async #changeSuspensions(verb: string, input: object, options?: CallOptions): Promise<Suspension[]> {
+    const path = `/v1/suspensions/${verb}`;
+    const request: Request = { method: "POST", path, body: encode(input), patienceMs: bulkPatienceMs };
+    return replyOf(await this.#send<SuspensionList>(request, options), writeError).suspensions;
   }
 
   async #look<T>(path: string, options?: CallOptions): Promise<T> {

@@ -1289,17 +1289,25 @@ export interface Watch {
 }
 
 /**
- * Counts the open orders that a suspension has kept back, but for watches' runs.
+ * Counts the open orders that a suspension keeps back.
  */
 export interface Stopped {
   /**
-   * `wouldHaveGone` are those that a lift can cancel: the `passed` ones, and those that are due and have no verdict.
+   * `covered` are all the unsigned orders that it covers, whether they are due or not.
+   */
+  covered: number;
+  /**
+   * `wouldHaveGone` are the `passed` ones, and those that are due and have no verdict.
    */
   wouldHaveGone: number;
   /**
    * `passed` have passed a check since it was set.
    */
   passed: number;
+  /**
+   * `runs` are those of `wouldHaveGone` that a watch keeps. No lift cancels them: each goes if its resolver still owes it.
+   */
+  runs: number;
   /**
    * `failing` are due, and their checks have only failed. Any lift releases them.
    */
@@ -1473,4 +1481,46 @@ export interface SubjectPage {
    * `next` is the `after` of the next page, if there is one.
    */
   next?: string;
+}
+
+/**
+ * A subject with its last 20 runs, newest first.
+ */
+export interface SubjectRuns {
+  subject: Subject;
+  runs: Order[];
+}
+
+/**
+ * Says which of a chain's orders are not to be signed. It covers them all, unless `contract`, `selector` or `prefix` narrows it.
+ */
+export interface SuspendInput {
+  /**
+   * `name` is up to 24 lower-case letters, digits or hyphens.
+   */
+  name: string;
+  chainId: number;
+  /**
+   * `contract` is the address that the orders call.
+   */
+  contract?: Address;
+  /**
+   * `selector` is the four bytes with which their data starts.
+   */
+  selector?: Hex;
+  /**
+   * `prefix` is the start of their keys.
+   */
+  prefix?: string;
+  /**
+   * `ahead` sets it for orders that are yet to come. Otherwise it is refused as a slip unless it covers an unsigned order, or has no prefix and the allow list names its contract and function.
+   */
+  ahead?: boolean;
+}
+
+/**
+ * The reply of GET /v1/suspensions.
+ */
+export interface SuspensionList {
+  suspensions: Suspension[];
 }

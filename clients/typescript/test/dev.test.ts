@@ -14,7 +14,7 @@ import {
 } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
 import { ConflictError, Kestrel, KestrelError, type NewOrder, NotSavedError } from "../src/index.ts";
-import { buy, rpcOf, sim, startDevnet } from "./devnet.ts";
+import { buy, rpcOf, sim, startDevnet, until } from "./devnet.ts";
 
 const dev = await startDevnet();
 const kestrel = new Kestrel(dev);
@@ -176,4 +176,15 @@ test("a change of settings carries a version, and an old one is a conflict", asy
   const resume = { mode: "active", feeCeiling: 0n } as const;
   await assert.rejects(kestrel.setChain(9003, { ...resume, settingsVersion: before.settingsVersion }), ConflictError);
   assert.equal((await kestrel.setChain(9003, { ...resume, settingsVersion: paused.settingsVersion })).mode, "active");
+});
+
+test("a suspension keeps an order unsigned, and its lift cancels what would have gone", async () => {
+  const suspension = { name: "held", chainId: chain.chain_id, prefix: "suspended-" };
+  await assert.rejects(kestrel.suspend(suspension), NotSavedError);
+  await kestrel.suspend({ ...suspension, ahead: true });
+  await kestrel.submit(buy("suspended-1", chain));
+  const held = await until("its pass", async () => (await kestrel.suspensions()).find((s) => s.stopped?.passed === 1));
+  assert.deepEqual(await kestrel.lift(held, "cancel"), []);
+  const { failure, wouldHaveGone } = await kestrel.wait("suspended-1");
+  assert.deepEqual([failure?.reason, typeof wouldHaveGone?.blockNumber], ["cancelled", "bigint"]);
 });

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -33,7 +35,53 @@ func (s *server) suspend(x *exchange) *client.Problem {
 	case s.Node.Current().Chain(asked.ChainID) == nil:
 		return fieldProblem(client.CodeUnknownChain, "chain_id", "chain %d is not configured", asked.ChainID)
 	}
+	if !input.Ahead {
+		if refusal := s.matchesNothing(x, asked); refusal != nil {
+			return refusal
+		}
+	}
 	return s.changeSuspensions(x, func(int) wire.Request { return wire.Request{Suspend: asked} })
+}
+
+// matchesNothing refuses a suspension that neither the allow list nor any order bears out, since a slip would leave the orders that
+// were meant free to trade. It lets one pass if some shard is silent, or has that name already.
+func (s *server) matchesNothing(x *exchange, asked *order.Suspension) *client.Problem {
+	field, fault := unlisted(s.Node.Current().Chain(asked.ChainID).Policy.Allow, asked)
+	if field == "" {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(x.request.Context(), overviewTimeout)
+	defer cancel()
+	mayMatch := make([]bool, len(s.Store.Shards))
+	onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		reply, silent := read(ctx, shard, wire.Request{Stopped: true, Proposed: asked, By: x.reader()})
+		mayMatch[shard.Number] = silent != nil || reply.Overview.Versions.Cluster < order.SuspensionsFrom ||
+			slices.ContainsFunc(reply.Overview.Suspensions, func(v wire.SuspensionView) bool {
+				return v.Suspension.Name == asked.Name && (v.Covered > 0 || v.Suspension.SetIn != 0)
+			})
+		return silent
+	})
+	if slices.Contains(mayMatch, true) {
+		return nil
+	}
+	return fieldProblem(client.CodeInvalidField, field, "%s, and the suspension would cover no unsigned order on chain %d; "+
+		"check it, or give `ahead` if it is meant for orders to come", fault, asked.ChainID)
+}
+
+// unlisted returns the first of a suspension's fields that the allow list does not bear out, if there is one, and why.
+func unlisted(allowed []policy.Allow, s *order.Suspension) (field, fault string) {
+	if s.Contract != (common.Address{}) {
+		if allowed = slices.DeleteFunc(slices.Clone(allowed), func(a policy.Allow) bool { return a.To != s.Contract }); len(allowed) == 0 {
+			return "contract", "is not on the allow list"
+		}
+	}
+	switch {
+	case len(s.Selector) > 0 && !slices.ContainsFunc(allowed, func(a policy.Allow) bool { return slices.Contains(a.Selectors, [order.MinStem]byte(s.Selector)) }):
+		return "selector", fmt.Sprintf("%#x is not named in the allow list", s.Selector)
+	case s.Prefix != "":
+		return "prefix", "is matched exactly, with no wildcards"
+	}
+	return "", ""
 }
 
 func (s *server) lift(x *exchange) *client.Problem {
@@ -122,7 +170,10 @@ func suspensionsOf(overviews []*wire.Overview, counted bool) (all []client.Suspe
 			sum := &all[at]
 			if sum.SetIn[shard], sum.Lifting = s.SetIn, sum.Lifting || s.LiftedBy != ""; counted {
 				n := cmp.Or(sum.Stopped, &client.Stopped{})
-				sum.Stopped = &client.Stopped{WouldHaveGone: n.WouldHaveGone + view.Stopped, Passed: n.Passed + view.Passed, Failing: n.Failing + view.Failing}
+				sum.Stopped = &client.Stopped{
+					Covered: n.Covered + view.Covered, WouldHaveGone: n.WouldHaveGone + view.Stopped, Passed: n.Passed + view.Passed,
+					Runs: n.Runs + view.Runs, Failing: n.Failing + view.Failing,
+				}
 			}
 		}
 	}

@@ -117,6 +117,20 @@ func TestARehearsalRecordsWhatWouldHaveGoneThroughAnElection(t *testing.T) {
 	})
 }
 
+// Bug 686.
+func TestASuspensionCountsAWatchsRunsWhichAnyLiftReleases(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		w.suspend(order.Suspension{Name: "all", ChainID: v.chain.ID})
+		w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true})
+		w.putStop(1, stop{opening: 1, trades: 1, below: -5})
+		w.run(5 * time.Second)
+		view := w.stopped()
+		require(view.Covered == 2 && view.Stopped == 1 && view.Passed == 1 && view.Runs == 1, "the counts are %+v", view)
+		w.liftAll(true)
+		w.await("its trade", func() bool { return len(v.tradesBy(v.chain.head)) == 1 })
+	})
+}
+
 func TestSuspendedOrdersTakeNoRoomAndGoWhenReleased(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		held := []*order.Spec{w.newOrder(c, 0), w.newOrder(c, 0), w.newOrder(c, 0), w.newOrder(c, 0)}

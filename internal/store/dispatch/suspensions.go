@@ -60,26 +60,37 @@ func (l *Leader) suspensionViews() (views []wire.SuspensionView) {
 	return views
 }
 
-// countStopped returns an overview whose suspensions have their counts. It visits every unsigned order.
-func (l *Leader) countStopped() *wire.Overview {
+// countStopped returns an overview whose suspensions have their counts, followed by the proposed one unless that is nil. It visits every unsigned order.
+func (l *Leader) countStopped(proposed *order.Suspension) *wire.Overview {
 	overview := l.Overview()
+	if proposed != nil {
+		overview.Suspensions = append(overview.Suspensions, wire.SuspensionView{Suspension: proposed})
+	}
 	if len(overview.Suspensions) == 0 {
 		return overview
 	}
 	l.ledger.WalkUnsigned(1, math.MaxInt, func(o *order.Order) {
-		if o.State != order.Queued && o.Rehearsal == nil || o.HasOpenTry() {
-			return
-		}
 		for i := range overview.Suspensions {
-			switch view, s := &overview.Suspensions[i], overview.Suspensions[i].Suspension; {
-			case s.HasStopped(o) && s.Passed(o):
-				view.Stopped, view.Passed = view.Stopped+1, view.Passed+1
-			case s.HasStopped(o):
-				view.Stopped++
-			case o.State == order.Queued && s.Covers(o.Spec) && !s.Passed(o) && s.Failed(o):
-				view.Failing++
+			if view := &overview.Suspensions[i]; view.Suspension.Covers(o.Spec) {
+				countCovered(view, o)
 			}
 		}
 	})
 	return overview
+}
+
+func countCovered(view *wire.SuspensionView, o *order.Order) {
+	view.Covered++
+	switch s := view.Suspension; {
+	case o.HasOpenTry():
+	case s.WouldHaveGone(o):
+		if view.Stopped++; s.Passed(o) {
+			view.Passed++
+		}
+		if !s.HasStopped(o) {
+			view.Runs++
+		}
+	case o.State == order.Queued:
+		view.Failing++
+	}
 }

@@ -1,0 +1,49 @@
+package api
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Bug 687.
+func TestASuspensionThatNothingBearsOutIsRefused(t *testing.T) {
+	const open, stranger = `"contract":"` + contract + `"`, `"contract":"0x00000000000000000000000000000000000000aa"`
+	const listed, unnamed = `"selector":"0x01020304"`, `"selector":"0x04030201"`
+	// The second shard may have an order that it covers, have it already, or not answer.
+	for _, c := range []struct{ fields, second, refusedField string }{
+		{fields: open}, {fields: listed}, {fields: `"ahead":true,` + stranger}, {fields: `"ahead":false`},
+		{stranger, "", "contract"}, {unnamed, "", "selector"}, {open + "," + listed, "", "selector"}, {listed + `,"prefix":"liq-*"`, "", "prefix"},
+		{stranger, "order", ""}, {unnamed, "set", ""}, {unnamed, "silent", ""},
+	} {
+		r := newRig(t, 2, func(r *rig) {
+			rules := &r.deps.Node.Cluster.Chains[0].Policy
+			rules.Allow = append(rules.Allow, policy.Allow{To: common.Address{1}, Selectors: [][4]byte{{1, 2, 3, 4}}})
+		})
+		r.play(func(shard int, request *wire.Request) *wire.Reply {
+			o := overviewOf(shard)
+			if o.Versions.Cluster = order.SuspensionsFrom; request.Proposed == nil {
+				return &wire.Reply{Overview: o}
+			}
+			switch o.Suspensions = []wire.SuspensionView{{Suspension: request.Proposed}}; {
+			case shard == 0:
+			case c.second == "order":
+				o.Suspensions[0].Covered = 1
+			case c.second == "set":
+				o.Suspensions = append(o.Suspensions, wire.SuspensionView{Suspension: &order.Suspension{Name: "s", SetIn: 7}})
+			case c.second == "silent":
+				return nil
+			}
+			return &wire.Reply{Overview: o}
+		})
+		got := r.send(r.request("POST /v1/suspensions/add", `{"name":"s","chain_id":9001,`+c.fields+`}`))
+		if got.problem.Field != c.refusedField || (got.status == http.StatusOK) != (c.refusedField == "") {
+			t.Errorf("%+v: got %d %s", c, got.status, got.body)
+		}
+	}
+}
