@@ -221,7 +221,7 @@ Nine orders in ten now give no gas limit, since one had hidden a cost of 3.6 tim
 | Blocked stops | 2.5% have fired, and revert until the wave falls | None is signed while it reverts, fails unsigned, or waits 60 s once it can run. |
 | A watch on each roomy chain | A trader's call or a price in every block, which reorgs forget. With `--mixed`, one is plain. | It replays the venue. No stop is signed on a block that would refuse it, is called after its trade, or stays executable. |
 
-Each rule has a planted violation in `watches_test.go`. Suspensions and the move to the second guard are not in the soak.
+Each rule has a planted violation in `watches_test.go`.
 
 **The first run** was `--mixed --rate 600` for four minutes on four cores, with seed 1: 119,886 orders, 97 faults and 751 watched stops traded. The audit was clean. The judge found 92 double effects, and was wrong.
 It counted every mined call as an effect, which had been true while no call reverted on chain and went again. A member that reverts behind others is tried again at the head, as the manual says.

@@ -17,9 +17,9 @@ type soakCommand struct {
 	Seed     *uint32 `help:"Fixes the load and the choice of faults. Random by default."`
 	Minutes  float64 `default:"30" help:"How long the load goes on."`
 	Rate     uint16  `default:"3000" help:"Orders a second."`
-	Released string  `type:"existingfile" xor:"start" help:"The last release's kestrel, to start on and upgrade from."`
-	Guard    bool    `xor:"start" help:"Send the orders through a guard."`
-	Mixed    bool    `xor:"start" help:"Mix plain and guarded orders, on two shards, with relays and a treasury."`
+	Released string  `type:"existingfile" help:"The last release's kestrel, to start on and upgrade from. Its guards are then replaced."`
+	Guard    bool    `xor:"route" help:"Send the orders through a guard."`
+	Mixed    bool    `xor:"route" help:"Mix plain and guarded orders, on two shards, with relays and a treasury."`
 	Quota    uint32  `placeholder:"UNITS" help:"Reach each chain through three distant providers, which each give so many units a second. A call is 26."`
 	Judge    bool    `help:"Run nothing: judge the directory's record again."`
 }

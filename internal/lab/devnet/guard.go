@@ -95,8 +95,11 @@ func guarding(owner common.Address, usersOwn []common.Address, configure func(*c
 
 // GuardOwnerKey returns the key of Info.GuardOwner.
 func (c *Cluster) GuardOwnerKey() (*ecdsa.PrivateKey, error) {
-	return crypto.LoadECDSA(c.paths.Resolve(ownerFile))
+	return crypto.LoadECDSA(c.GuardOwnerFile())
 }
+
+// GuardOwnerFile returns the path of that key.
+func (c *Cluster) GuardOwnerFile() string { return c.paths.Resolve(ownerFile) }
 
 // deployGuards creates the guard on each chain that is not simulated, once its owner has funds there. It returns at once.
 func (c *Cluster) deployGuards() error {

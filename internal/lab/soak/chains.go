@@ -136,7 +136,7 @@ func (c *chainLog) addArrival(a *history.Arrival) error {
 		t.call = maphash.Bytes(callSeed, bytes.Join([][]byte{a.To[:], a.Value[:], data}, nil))
 	}
 	c.recognize(t, a.To, a.Value, data)
-	c.txs[hash], t.members = t, c.membersOf(t, data)
+	c.txs[hash], t.members = t, c.membersOf(t, a.To, data)
 	return nil
 }
 

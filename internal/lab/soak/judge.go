@@ -102,7 +102,7 @@ type court struct {
 
 func judge(record *Record, logs []*chainLog) *verdict {
 	v := &verdict{broken: map[string]int{}, counts: map[string]int{"faults": len(record.Faults), "orders": len(record.Orders)}, longest: map[string]time.Duration{}}
-	v.counts["top-ups"] = record.TopUps
+	v.counts["top-ups"], v.counts["suspensions"] = record.TopUps, len(record.Suspensions)
 	for _, finding := range record.Findings {
 		v.breaks("finding", "%s", finding)
 	}
@@ -147,6 +147,9 @@ func (c *court) signedAt(t *tx) int64 { return cmp.Or(c.Journal[t.hash].At, t.ar
 func (c *court) judgeTransactions() {
 	calls := map[slot]uint64{}
 	for _, t := range c.txs {
+		if t.from == c.GuardOwner {
+			continue
+		}
 		at := c.signedAt(t)
 		c.signed[t.slot] = min(cmp.Or(c.signed[t.slot], math.MaxInt64), at)
 		if t.call == 0 {
@@ -282,6 +285,7 @@ func (c *court) judgeOrder(o *Order) {
 	}
 	c.judgeTurn(o, end)
 	c.judgeMembers(o, end)
+	c.judgeSuspended(o)
 	switch {
 	case len(s.mined) > 1:
 		c.fails(o, "double_effect", "it was mined in blocks %d and %d", s.mined[0].block.Number, s.mined[1].block.Number)
@@ -466,7 +470,7 @@ func (c *court) isTrue(o *Order, e End) bool {
 	}
 	switch e.Reason {
 	case "cancelled":
-		return o.CancelSent != 0 && o.CancelSent < e.Seen
+		return o.CancelSent != 0 && o.CancelSent < e.Seen || c.cancelledByLift(o, e)
 	case "expired":
 		return o.window().To != 0 && o.window().To <= e.Seen+int64(clockSlack)
 	case "superseded":

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/lab/carried"
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain/history"
 )
@@ -11,14 +13,14 @@ import (
 // The judge takes each member of a carrier for a call of its own, with its carrier's slot and hash.
 
 // membersOf returns one call for each member of a transaction, if it is a carrier.
-func (c *chainLog) membersOf(t *tx, data []byte) (members []*tx) {
+func (c *chainLog) membersOf(t *tx, guard common.Address, data []byte) (members []*tx) {
 	carrier, err := carried.Decode(data)
 	if err != nil {
 		return nil
 	}
 	for i := range carrier.Members {
 		m, member := &carrier.Members[i], new(*t)
-		member.seat = &seat{m.Ticket, m.Prerequisite, m.Until, len(m.Conditions), i}
+		member.seat = &seat{guard, m.Ticket, m.Prerequisite, m.Until, len(m.Conditions), i}
 		c.recognize(member, m.Call.To, m.Call.Value, m.Call.Data)
 		members = append(members, member)
 	}
@@ -26,6 +28,7 @@ func (c *chainLog) membersOf(t *tx, data []byte) (members []*tx) {
 }
 
 type seat struct {
+	guard                common.Address
 	ticket, prerequisite carried.Ticket
 	until                uint64
 	conditions, place    int
@@ -68,7 +71,7 @@ func (s story) carried() bool {
 }
 
 func (t *tx) sharesTicket(other *tx) bool {
-	return t.seat != nil && other.seat != nil && t.seat.ticket == other.seat.ticket
+	return t.seat != nil && other.seat != nil && t.seat.guard == other.seat.guard && t.seat.ticket == other.seat.ticket
 }
 
 // needsTicket reports whether the guard skips a call unless another order has run.
@@ -83,7 +86,7 @@ func (c *court) judgeMembers(o *Order, end *End) {
 		if t.seat == nil {
 			continue
 		}
-		c.counts["members of carriers"]++
+		c.counts["members of carriers to "+t.seat.guard.Hex()[:8]]++
 		if other, taken := c.tickets[t.seat.ticket]; taken && other != o {
 			c.fails(o, "shared_ticket", "it also serves %s", other.key())
 		}

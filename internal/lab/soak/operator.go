@@ -22,16 +22,19 @@ import (
 const (
 	// lostTime is how long trading goes on after the backup has died.
 	lostTime = 8 * time.Second
+	// backupLag is how far behind a running backup may be.
+	backupLag = 5 * time.Second
 	// replayMargin is how far before the kept state a client's history begins.
 	replayMargin  = 5 * time.Second
 	recoveryLimit = 5 * time.Minute
 )
 
-func (r *run) kestrel(args ...string) {
+func (r *run) kestrel(args ...string) []byte {
 	output, err := exec.CommandContext(r.ctx, r.binary, append(args, "--config", r.cluster.Info().Config)...).CombinedOutput()
 	if err != nil {
 		r.check(fmt.Errorf("kestrel %v: %w: %s", args, err, output))
 	}
+	return output
 }
 
 // await polls for up to a minute, until a condition returns no error.

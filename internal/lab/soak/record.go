@@ -72,6 +72,8 @@ type Record struct {
 	// Unmined holds each chain's journaled calls that were not mined, since the chain may never have had them.
 	Unmined map[uint64][]history.Tx
 	Faults  []Fault
+	// Suspensions do not overlap.
+	Suspensions []Suspension
 	// Trading is when the load ran, and Lost is the history that the restore lost, up to the end of the recovery.
 	Trading, Lost Span
 	Chains        []Chain
@@ -79,6 +81,8 @@ type Record struct {
 	Served    []int64
 	HooksLost []Loss
 	Shards    int
+	// GuardOwner deploys guards, and is none of Kestrel's keys.
+	GuardOwner common.Address
 	// TopUps counts those that confirmed. The audit judges them.
 	TopUps int
 	// Findings are what went wrong outside the record, such as a node that crashed.

@@ -271,13 +271,21 @@ func (r *run) play() {
 		watchers.Go(func() { r.tradeOnChain(watching, going, id) })
 	}
 	stopBackup := r.startBackup()
+	r.replaceGuards()
 	for id := range r.chains {
 		players.Go(func() { r.deal(going, r.dice(id), r.weather(id)) })
 	}
-	parts := r.dice(0)
+	parts, operator := r.dice(0), r.dice(operatorDice)
+	var early sync.WaitGroup
+	early.Go(func() { r.suspendOften(third, operator, true) })
 	r.deal(third, parts, r.wrongParts())
-	r.restore(stopBackup)
+	early.Wait()
+	r.suspend(operator, false, func() {
+		r.sleep(backupLag)
+		r.restore(stopBackup)
+	})
 	players.Go(func() { r.tradeEverything(going) })
+	players.Go(func() { r.suspendOften(going, operator, false) })
 	r.deal(going, parts, r.wrongParts())
 	r.locked(func() { r.record.Trading.To = now() })
 	r.logf("waiting for orders to end")

@@ -31,7 +31,7 @@ func (c *court) judgeWaits() {
 		if until <= from {
 			continue
 		}
-		waited := freeBy(until) - freeBy(from)
+		waited := unsuspended(freeBy, c.suspensionsOf(o), from, until)
 		if c.measure(fmt.Sprint("longest wait unsigned on ", c.ID), waited); waited > waitLimit {
 			c.fails(o, "left_waiting", "it was unsigned until %s, for %s of which the chain had room", clock(until), waited)
 		}

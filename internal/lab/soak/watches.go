@@ -74,9 +74,12 @@ func (c *court) replay(v *venue, b *block, call venueCall) {
 // judgeWatch requires that no stop's call is signed on a block in which the venue would refuse it, or is made after its trade,
 // and that each stop which the venue would execute is traded in time.
 func (c *court) judgeWatch() {
-	signedOn := map[*block][]*tx{}
+	signedOn, suspensions := map[*block][]*tx{}, c.suspensionsOf(nil)
 	for _, t := range c.txs {
 		for _, call := range append([]*tx{t}, t.members...) {
+			if call.stop != 0 && c.signedUnder(suspensions, call) {
+				c.breaks("signed_suspended", "stop %d of chain %d, at %s", call.stop, c.ID, clock(c.signed[t.slot]))
+			}
 			// A plain stop's bump may skip its trigger, and a carrier's is for all its members.
 			if a := c.Journal[t.hash]; call.stop != 0 && a.Kind == "original" {
 				signedOn[c.blocks[a.CheckedBlock]] = append(signedOn[c.blocks[a.CheckedBlock]], call)
@@ -101,7 +104,7 @@ func (c *court) judgeWatch() {
 				s.since = b.Time
 			}
 			// Its call may wait for as long as any order, and then in a gap.
-			waited := freeBy(b.Time) - freeBy(s.since)
+			waited := unsuspended(freeBy, suspensions, s.since, b.Time)
 			if c.measure(fmt.Sprint("longest wait of a watched stop on ", c.ID), waited); waited > waitLimit+gapLimit || n == len(c.canonical)-1 {
 				c.breaks("stop_left_open", "stop %d of chain %d could be executed from %s to %s", id, c.ID, clock(s.since), clock(b.Time))
 				delete(v.open, id)
