@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/ethereum/go-ethereum"
 	"github.com/ethereum/go-ethereum/accounts/abi"
@@ -60,6 +61,20 @@ func (n *node) deploy(from, name string, args ...any) contract {
 	data := append(must.Get(hex.AppendDecode(nil, code)), must.Get(a.ABI.Pack("", args...))...)
 	n.send(n.admin, types.DynamicFeeTx{Data: data, Gas: setupGas})
 	return contract{n, a.ABI, n.settle().ContractAddress}
+}
+
+// deployOwn creates a contract of testdata, and takes its constructor's arguments as words.
+func (n *node) deployOwn(name string, arguments ...common.Hash) common.Address {
+	code := common.FromHex(strings.TrimSpace(string(must.Get(os.ReadFile("testdata/" + name + ".hex")))))
+	n.send(n.admin, types.DynamicFeeTx{Data: withWords(code, arguments), Gas: setupGas})
+	return n.settle().ContractAddress
+}
+
+func withWords(data []byte, words []common.Hash) []byte {
+	for _, word := range words {
+		data = append(data, word[:]...)
+	}
+	return data
 }
 
 func (c contract) data(method string, args ...any) []byte {

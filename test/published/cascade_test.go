@@ -137,7 +137,7 @@ type route struct {
 // startCluster returns once the guard and each key hold the venue's token, and have approved it.
 func startCluster(ctx context.Context, n *node, v venue, r route) *client.Client {
 	guard := n.deployGuard()
-	info := devnettest.Start(n.b, devnet.Options{
+	n.cluster = devnettest.Start(n.b, devnet.Options{
 		Binary: *nodes,
 		Layout: devnet.Layout{RPC: [][]string{r.rpc}, Confirmations: new(uint64(1)), Allow: []common.Address{v.spender, v.token.address}},
 		Configure: func(file *config.File) {
@@ -151,7 +151,8 @@ func startCluster(ctx context.Context, n *node, v venue, r route) *client.Client
 				chain.ViewGas = new(uint32(300_000))
 			}
 		},
-	}).Info()
+	})
+	info := n.cluster.Info()
 	api := must.Get(client.New(client.Config{URLs: info.API, Token: info.Token}))
 	n.b.Cleanup(api.Close)
 

@@ -52,12 +52,16 @@ type standing struct {
 	TargetMet     bool     `json:"target_met"`
 }
 
+func floorOf(gas uint64) time.Duration {
+	return time.Duration((gas+*blockGas-1) / *blockGas)**blockTime + floorStart
+}
+
 // judge takes the wait of each order that landed, and the gas of all those. Nobody else uses the chain, so the floor has whole blocks.
 func (s *standing) judge(orders int, waits []time.Duration, gas uint64) {
 	rank := (99*orders + 99) / 100
 	slices.Sort(waits)
 	s.Lost, s.Gas, s.Wait, s.OverFloor = orders-len(waits), gas/uint64(max(1, len(waits))), bench.Forever, bench.Forever
-	floor := time.Duration((uint64(rank)*s.Gas+*blockGas-1) / *blockGas)**blockTime + floorStart
+	floor := floorOf(uint64(rank) * s.Gas)
 	if s.Floor = float64(floor.Milliseconds()); rank <= len(waits) {
 		s.Wait = float64(waits[rank-1].Milliseconds())
 		s.OverFloor = math.Round(s.Wait - s.Floor - max(overFloor*s.Floor, float64(blockTime.Milliseconds())))

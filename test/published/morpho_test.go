@@ -101,11 +101,15 @@ func keepMorpho(n *node, guarded bool) {
 	borrow(foreign, newAccount(), 16_000)
 	want := map[loan]int{borrow(trusted, again, 15_400): 1, borrow(trusted, newAccount(), 17_190): 1}
 
-	resolver := n.deployResolver("morpho", common.BytesToHash(morpho.address[:]), common.Hash{31: 64}, common.Hash{31: 1}, idOf(trusted))
+	resolver := n.deployOwn("morpho-resolver", common.BytesToHash(morpho.address[:]), common.Hash{31: 64}, common.Hash{31: 1}, idOf(trusted))
 	api := startCluster(ctx, n, venue{token: cash, spender: resolver}, route{rpc: []string{n.url}, guarded: guarded})
-	n.watchUntilArmed(ctx, api, client.WatchDefinition{Name: "morpho", Contract: morpho.address, Resolver: resolver, Subject: []string{"id", "borrower"}, Events: []string{
+	must.Get(api.AddWatch(ctx, client.WatchDefinition{Name: "morpho", ChainID: n.chainID(), Contract: morpho.address, Resolver: resolver, Subject: []string{"id", "borrower"}, Events: []string{
 		"Borrow(bytes32 indexed id, address caller, address indexed borrower, address indexed receiver, uint256 assets, uint256 shares)",
-	}}, 3)
+	}}))
+	awaitArmed := func(loans int) {
+		n.mineUntil("the loans are armed", func() bool { return must.Get(api.Watch(ctx, "morpho")).Subjects.Armed == loans })
+	}
+	awaitArmed(3)
 	fall := func() {
 		setPrice(fallenPrice)
 		n.mineUntil("only the sound loan has a run", func() bool {
@@ -124,7 +128,7 @@ func keepMorpho(n *node, guarded bool) {
 	setPrice(calmPrice)
 	morpho.send(again, "withdrawCollateral", trusted, n.collateralOf(morpho, idOf(trusted), again.address), again.address, again.address)
 	want[borrow(trusted, again, 15_400)]++
-	n.mineUntil("the new loan is armed", func() bool { return must.Get(api.Watch(ctx, "morpho")).Subjects.Armed == 2 })
+	awaitArmed(2)
 	fall()
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/ethereum/go-ethereum/rpc"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/gethtest"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
@@ -40,6 +41,8 @@ type node struct {
 	// admin is rich, and deploys and runs every venue.
 	admin   *account
 	unmined []*types.Transaction
+	// cluster is the one that has been started on it.
+	cluster *devnet.Cluster
 }
 
 type account struct {
@@ -93,12 +96,19 @@ func units(count, decimals int64) *big.Int {
 func (n *node) send(from *account, tx types.DynamicFeeTx) {
 	if len(n.unmined) == mostUnmined {
 		n.settle()
+		n.lowerBaseFee(params.GWei) // Full blocks would price out the rest.
 	}
 	tx.Nonce, tx.GasTipCap, tx.GasFeeCap = from.nonce, big.NewInt(params.GWei), big.NewInt(20*params.GWei)
 	from.nonce++
 	signed := types.MustSignNewTx(from.key, types.LatestSignerForChainID(must.Get(n.ChainID(n.b.Context()))), &tx)
 	must.Do(n.b, n.SendTransaction(n.b.Context(), signed))
 	n.unmined = append(n.unmined, signed)
+}
+
+func (n *node) lowerBaseFee(wei uint64) {
+	for must.Get(n.HeaderByNumber(n.b.Context(), nil)).BaseFee.Uint64() > wei {
+		n.mine()
+	}
 }
 
 // settle mines until all that was sent has succeeded, and returns the last receipt.

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/simchain"
@@ -23,6 +25,8 @@ type providers struct {
 	urls []string
 	// quota is the units a second of all together.
 	quota float64
+	// resolver, unless zero, is a watch's.
+	resolver common.Address
 
 	mu   sync.Mutex
 	used usage
@@ -33,6 +37,8 @@ type usage struct {
 	since                 time.Time
 	calls, units, refused int
 	methods               map[string]int
+	// resolves counts the calls of a resolver's lens, and subjects what they asked about.
+	resolves, subjects int
 }
 
 func (n *node) startProviders() *providers {
@@ -93,13 +99,16 @@ func (p *provider) answer(request io.Reader) (any, error) {
 	if err := json.Unmarshal(body, &calls); err != nil {
 		return nil, err
 	}
-	const refusal = `{"jsonrpc":"2.0","id":%s,"error":{"code":429,"message":"Your app has exceeded its compute units per second capacity."}}`
+	const refusal = `{"jsonrpc":"2.0","id":%s,"error":{"code":%d,"message":%q}}`
 	var refusals []json.RawMessage
 	for _, call := range calls {
-		if p.admit(call.Method) {
+		switch {
+		case !p.admit(call):
+			refusals = append(refusals, fmt.Appendf(nil, refusal, call.ID, 429, "Your app has exceeded its compute units per second capacity."))
+		case call.logBlocks() > mostLogBlocks:
+			refusals = append(refusals, fmt.Appendf(nil, refusal, call.ID, -32602, "The block range is too wide."))
+		default:
 			admitted = append(admitted, call)
-		} else {
-			refusals = append(refusals, fmt.Appendf(nil, refusal, call.ID))
 		}
 	}
 	replies, err := p.forward(admitted)
@@ -117,7 +126,41 @@ type rpcCall struct {
 	Params  json.RawMessage `json:"params,omitempty"`
 }
 
-func (p *provider) admit(method string) bool {
+// mostLogBlocks is how many blocks' logs a provider gives at once. The loans here lie far closer together than a real venue's, so it is small.
+const mostLogBlocks = 10
+
+// firstArgument has what is read of a call's or a filter's fields. It is zero for any other.
+func (c rpcCall) firstArgument() (first struct {
+	Data, Input        hexutil.Bytes
+	FromBlock, ToBlock hexutil.Uint64
+}) {
+	_ = json.Unmarshal(c.Params, &[]any{&first}) // Other methods take other types.
+	return first
+}
+
+func (c rpcCall) logBlocks() uint64 {
+	if c.Method != "eth_getLogs" {
+		return 0
+	}
+	filter := c.firstArgument()
+	return uint64(filter.ToBlock - filter.FromBlock + 1)
+}
+
+// subjects returns how many, of one word each, it asks a resolver about.
+func (c rpcCall) subjects(resolver common.Address) int {
+	const gasSize, subjectSize = 4, 1 + common.HashLength
+	if c.Method != "eth_call" || resolver == (common.Address{}) {
+		return 0
+	}
+	call := c.firstArgument()
+	if rest, asks := bytes.CutPrefix(slices.Concat(call.Data, call.Input), resolver[:]); asks {
+		return (len(rest) - gasSize) / subjectSize
+	}
+	return 0
+}
+
+func (p *provider) admit(call rpcCall) bool {
+	method, subjects := call.Method, call.subjects(p.all.resolver)
 	p.all.mu.Lock()
 	defer p.all.mu.Unlock()
 	used, weight := &p.all.used, p.terms.Weight(method)
@@ -127,6 +170,8 @@ func (p *provider) admit(method string) bool {
 	admitted := p.units.AllowN(time.Now(), weight)
 	if !admitted {
 		used.refused++
+	} else if subjects > 0 {
+		used.resolves, used.subjects = used.resolves+1, used.subjects+subjects
 	}
 	return admitted
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/accounts/abi"
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/client"
 )
@@ -76,6 +78,9 @@ type lender struct {
 	// priceAtMost is a condition on the first coin.
 	priceAtMost func(dollars int64) client.Condition
 	prepareFall func(coin int, dollars int64) fall
+	// loans has the borrowers, in the order of their debts. borrowers opens more, against the last coin.
+	loans     []common.Address
+	borrowers *borrowers
 }
 
 // lend lists one coin for each list of debts, and opens those loans against it.
@@ -105,7 +110,7 @@ func lend(n *node, debts ...[]int64) lender {
 	n.listReserves(configurator, registry.address, pool.address, assets)
 	pool.do("supply", cash.address, units(1, 27), n.admin.address, uint16(0))
 
-	traders := make([][]*account, len(debts))
+	traders := make([][]common.Address, len(debts))
 	l := lender{
 		venue: venue{
 			orders: map[common.Address]client.Request{}, token: cash, spender: pool.address, event: pool.abi.Events["LiquidationCall"].ID, traderTopic: 3,
@@ -117,36 +122,57 @@ func lend(n *node, debts ...[]int64) lender {
 			fallen, crosses := []common.Address{feed(dollars)}, map[common.Address]bool{}
 			for i, debt := range debts[coin] {
 				if debt*10_000 >= coinsPerLoan*dollars*liquidationThreshold { // Interest takes an equal debt over.
-					crosses[traders[coin][i].address] = true
+					crosses[traders[coin][i]] = true
 				}
 			}
 			return fall{func() { oracle.send(n.admin, "setAssetSources", assets[coin:coin+1], fallen) }, crosses}
 		},
 	}
 	for coin := range debts {
-		traders[coin] = l.openLoans(pool, assets[coin], debts[coin])
+		word := func(a common.Address) common.Hash { return common.BytesToHash(a[:]) }
+		l.borrowers = &borrowers{node: n, address: n.deployOwn("borrowers", word(pool.address), word(assets[coin]), word(cash.address), common.BigToHash(units(coinsPerLoan, 18)))}
+		traders[coin] = l.openLoans(pool, l.borrowers, assets[coin], debts[coin])
 	}
+	n.lowerBaseFee(100) // The floor has whole blocks, so the fee must be too low to be rationed.
+	l.loans = slices.Concat(traders...)
 	return l
 }
 
 // openLoans also adds an order for each, which rests on its health.
-func (l lender) openLoans(pool contract, coin common.Address, debts []int64) []*account {
-	n, cash, traders := pool.node, l.token.address, make([]*account, len(debts))
-	for i := range traders {
-		traders[i] = newAccount()
-		n.fund(units(1, 16), traders[i].address)
-		pool.send(n.admin, "supply", coin, units(coinsPerLoan, 18), traders[i].address, uint16(0))
-	}
-	n.settle()
-	const variableRate, healthWord = 2, 5
-	for i, trader := range traders {
-		pool.send(trader, "borrow", cash, units(debts[i], 18), big.NewInt(variableRate), uint16(0), trader.address)
-		l.orders[trader.address] = client.Request{
-			To: pool.address, Data: pool.data("liquidationCall", coin, cash, trader.address, abi.MaxUint256, false),
-			Trigger: &client.Condition{To: pool.address, Data: pool.data("getUserAccountData", trader.address), Word: healthWord, Op: client.Lt, Value: client.Int(1e18), Enforced: *enforced},
+func (l lender) openLoans(pool contract, by *borrowers, coin common.Address, debts []int64) []common.Address {
+	const healthWord = 5
+	traders := by.open(debts)
+	pool.node.settle()
+	for _, trader := range traders {
+		l.orders[trader] = client.Request{
+			To: pool.address, Data: pool.data("liquidationCall", coin, l.token.address, trader, abi.MaxUint256, false),
+			Trigger: &client.Condition{To: pool.address, Data: pool.data("getUserAccountData", trader), Word: healthWord, Op: client.Lt, Value: client.Int(1e18), Enforced: *enforced},
 		}
 	}
-	n.settle()
+	return traders
+}
+
+//go:generate node ../../internal/contracts/compile.cjs --in testdata Borrowers.creation=borrowers.hex
+
+// borrowers is testdata/Borrowers.sol, for one coin.
+type borrowers struct {
+	node    *node
+	address common.Address
+	opened  uint64
+}
+
+// open leaves in the pool the calls that open loans of so many dollars, and returns their borrowers.
+func (b *borrowers) open(debts []int64) (traders []common.Address) {
+	const perCall, gasEach = 16, 430_000
+	for part := range slices.Chunk(debts, perCall) {
+		words := []common.Hash{{31: common.HashLength}, {31: byte(len(part))}}
+		for _, debt := range part {
+			b.opened++
+			words, traders = append(words, common.BigToHash(units(debt, 18))), append(traders, crypto.CreateAddress(b.address, b.opened))
+		}
+		data := withWords(crypto.Keccak256([]byte("open(uint256[])"))[:4], words)
+		b.node.send(b.node.admin, types.DynamicFeeTx{To: &b.address, Data: data, Gas: smallGas + gasEach*uint64(len(part))})
+	}
 	return traders
 }
 
