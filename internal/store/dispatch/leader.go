@@ -198,7 +198,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		l.noteQueuedValue(ledger.Change{New: o})
 	}
 	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, queued, now)
-	l.schedule.AwaitAnswers(l.answerWait)
+	l.schedule.AwaitAnswers(runAnswers{l})
 	l.trackLanes()
 	l.trackWatches()
 	l.trackSuspensions()

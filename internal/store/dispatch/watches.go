@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger/subject"
+	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -22,9 +23,7 @@ const (
 	watchingPeriod = 200 * time.Millisecond
 	// cursorPeriod is how often a cursor is saved if no answer is.
 	cursorPeriod = 10 * time.Second
-	// answerRetry is how long a queued run sleeps if no answer wakes it, and unarmedRetry the same for one that its last answer did not arm.
-	answerRetry, unarmedRetry = time.Second, 5 * time.Second
-	maxTrouble                = 300
+	maxTrouble   = 300
 )
 
 // watchLink is what a chain's follower has been told of watches, and has reported.
@@ -284,26 +283,37 @@ func (l *Leader) leastBlock(record *subject.Record, o *order.Order) uint64 {
 	return max(o.MinBlock, record.LastTrade(l.ledger.World(o.Spec.ChainID)))
 }
 
-// answerWait returns how long a queued order is to sleep for want of an answer, which it asks for. That is zero if it may be handed out.
-func (l *Leader) answerWait(o *order.Order) time.Duration {
-	name, s := l.ledger.RunOf(o)
-	if name == "" {
-		return 0
+// runAnswers is the leader as schedule.Answers.
+type runAnswers struct{ *Leader }
+
+// subjectOf returns a nil record unless the order is a run whose watch takes answers, and has its subject.
+func (l runAnswers) subjectOf(o *order.Order) (name string, w *watchState, s order.Subject, record *subject.Record) {
+	name, s = l.ledger.RunOf(o)
+	if w = l.watch(name); w != nil {
+		record = w.Subject(s)
 	}
-	w := l.watch(name)
-	if w == nil || w.Subject(s) == nil {
-		return unarmedRetry
+	return name, w, s, record
+}
+
+func (l runAnswers) Standing(o *order.Order) (watch string, _ schedule.Standing) {
+	switch name, w, s, record := l.subjectOf(o); {
+	case name == "" || record != nil && l.isCleared(w, s, o):
+		return name, schedule.Cleared
+	case record != nil && record.Arms(o, w.Generation):
+		return name, schedule.Stale
+	default:
+		return name, schedule.Unarmed
 	}
-	switch record := w.Subject(s); {
-	case l.isCleared(w, s, o):
-		return 0
+}
+
+func (l runAnswers) Ask(o *order.Order) {
+	switch _, w, s, record := l.subjectOf(o); {
+	case record == nil:
 	case record.Arms(o, w.Generation):
 		w.ask(wire.Due{Subject: s, MinBlock: l.leastBlock(record, o), Urgent: true})
-		return answerRetry
 	case !record.HasLeft(o.ID): // Only a log, a reorg or the slow round can bring one back that has.
 		w.ask(wire.Due{Subject: s, MinBlock: o.MinBlock})
 	}
-	return unarmedRetry
 }
 
 // withoutUnansweredBumps leaves out the fee bumps of runs that lack a fresh answer, which it asks for. Their holder signs them again.
@@ -321,7 +331,10 @@ func (l *Leader) withoutUnansweredBumps(write *wire.Journal) *wire.Journal {
 			return false
 		}
 		for _, o := range runs {
-			waits = l.answerWait(o) > 0 || waits
+			if _, standing := (runAnswers{l}).Standing(o); standing != schedule.Cleared {
+				runAnswers{l}.Ask(o)
+				waits = true
+			}
 		}
 		return waits
 	}

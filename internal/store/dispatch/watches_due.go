@@ -26,6 +26,8 @@ const (
 	roundBatch = 200
 	// restsPeriod is how often the blocks that answers rest on are looked at while the chain stands still.
 	restsPeriod = time.Second
+	// roomRetry is when a subject that found the shard full is resolved again.
+	roomRetry = 5 * time.Second
 )
 
 // agenda is what a watch's follower is to be asked. A subject is in asked once, so the table of subjects bounds it.
@@ -173,7 +175,7 @@ func (w *watchState) reviewRests(world subject.World, now time.Duration) {
 // retryForRoom spares a few subjects the wait for the slow round, since a full queue soon has room again.
 func (w *watchState) retryForRoom(s order.Subject, now order.Time) {
 	if w.pauses.Len() < walkWindow {
-		w.pauses.Set(pause{now.Add(unarmedRetry), s})
+		w.pauses.Set(pause{now.Add(roomRetry), s})
 	}
 }
 
@@ -248,6 +250,6 @@ func (l *Leader) runMoved(change ledger.Change) {
 	case wasSigned && (o.State != order.Sent || old.State == order.Included):
 		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: true})
 	case o.State == order.Queued:
-		l.answerWait(o)
+		l.schedule.RunQueued(o.ID, l.now)
 	}
 }

@@ -347,3 +347,28 @@ func TestANewLeaderAsksForASubjectThatFoundNoRoom(t *testing.T) {
 	s.restart(t)
 	s.expectDue(time.Second, false)
 }
+
+func TestInALongQueueARunIsResolvedOnceItsTurnIsNear(t *testing.T) {
+	const count, near = 2000, 300
+	s, stop := newWatchedShard(t), &order.Condition{Probe: oracle, Op: order.Lte}
+	for n := range count {
+		s.resolve(owed(must.Get(order.ParseSubject(fmt.Sprint(n))), "", stop))
+	}
+	s.wait(100 * time.Millisecond)
+	s.show(block(3), 1, true)
+	due := s.wait(2 * time.Second)
+	last := s.answer(t, wire.Request{Get: &wire.Get{Key: order.RunKey(stops.Name, must.Get(order.ParseSubject(fmt.Sprint(count-1))), 1)}}).Place
+	if len(due) != near || last.WaitingFor == wire.ForAnswer || last.Ahead < count-near-1 {
+		t.Fatalf("%d subjects were asked for, and the last run stands at %+v", len(due), last)
+	}
+	s.submit("client", 1)
+	s.expectHanded("client0")
+
+	// The lane is busy, so those that are answered stay ahead of the rest.
+	for _, asked := range due {
+		s.resolve(owed(asked.Subject, "", stop))
+	}
+	if more := s.wait(500 * time.Millisecond); len(more) > 0 {
+		t.Errorf("%d more were asked for, though no order has gone", len(more))
+	}
+}

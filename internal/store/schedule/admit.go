@@ -46,7 +46,7 @@ func (r *takenRoom) count(t *Ticket, sign int) {
 func (r *takenRoom) countNap(t *Ticket, sign int) {
 	switch {
 	case t.order.Spec.Trigger != nil:
-	case t.nap.reason == wire.ForPolicy, t.nap.reason == wire.ForSuspension, t.nap.reason == wire.ForAnswer:
+	case t.nap.reason == wire.ForPolicy, t.nap.reason == wire.ForSuspension, t.nap.reason == wire.ForAnswer, t.isUnasked():
 		r.forbidden += sign
 	case t.nap.reason == wire.ForSource:
 		r.unfed += sign

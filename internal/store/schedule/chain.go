@@ -44,6 +44,7 @@ type Chain struct {
 	failing    failingLine
 	crowds     crowds
 	rehearsals rehearsals
+	unanswered unanswered
 	holding    holding
 	vanguard   vanguard
 	// mendedAt is when the orders of a source that had mended were last woken.

@@ -58,6 +58,8 @@ type batch struct {
 // HandOut gives a chain's due orders to lanes that have room, and returns when it could next.
 func (s *Scheduler) HandOut(c *Chain, now Clock) time.Duration {
 	s.now = now
+	s.askAnswers(c)
+	defer s.askAnswers(c) // For the places that it frees, and the runs that it finds stale.
 	s.askRightsChecks(c)
 	s.releaseQuarantine(c)
 	s.wakeForKeeper(c)

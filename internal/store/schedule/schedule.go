@@ -83,9 +83,8 @@ type Scheduler struct {
 	began       order.Time
 	revisions   revisions
 	suspensions []*order.Suspension
-	// answerWait is what AwaitAnswers was given.
-	answerWait func(*order.Order) time.Duration
-	places     places
+	answers     Answers
+	places      places
 }
 
 // New begins a term with the ledger's queued orders, which keep their ages.
@@ -192,6 +191,7 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	for _, at := range t.seats {
 		at.last, at.lastFrom = t, o.Signer
 	}
+	c.unanswered.signed++
 	c.offer.signed(o, &c.market, s.now)
 	c.signedBesideTrial(t, o, s.now)
 	var gas float64

@@ -152,6 +152,8 @@ type nap struct {
 	failing failingPlace
 	// sources names those that it waits for, and ids its feeds there.
 	sources, ids string
+	// answerLine, if set, holds it or counts it.
+	answerLine *answerLine
 	// doom, if set, is weighed when the nap ends.
 	doom *doom
 }
@@ -209,6 +211,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		if t.nap.failing != (failingPlace{}) {
 			c.failing.waiting.Delete(t)
 		}
+		t.nap.answerLine.leave(t)
 		c.sleeping[t.nap.reason]--
 		c.takenRoom.countNap(t, -1)
 		c.unfedOf.add(&t.nap, -1)

@@ -46,19 +46,23 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 		return nil
 	}
 	c := t.chain
+	place := &wire.Place{WaitingFor: wire.ForLane}
 	switch t.state {
 	case asleep:
-		return &wire.Place{WaitingFor: t.nap.reason, Untimed: true}
+		if !t.isUnasked() {
+			return &wire.Place{WaitingFor: t.nap.reason, Untimed: true}
+		}
+		place.Ahead = t.line().ready + rankIn(t.nap.answerLine.unasked[t.priority()], t)
 	case parked, stayed:
 		return &wire.Place{WaitingFor: wire.ForSibling, Ahead: rankIn(t.parkedAt.waiting, t) + rankIn(t.parkedAt.stayed, t)}
 	case ready:
+		place.Ahead = t.line().ahead(t)
 	default:
 		return &wire.Place{WaitingFor: wire.ForCheck, Untimed: !c.throughput.flows() || t.naps > 0 || t.company != 0}
 	}
-	place := &wire.Place{Ahead: t.line().ahead(t), WaitingFor: wire.ForLane}
 	ofItsPriority := place.Ahead
 	for _, p := range serviceOrder[:slices.Index(serviceOrder[:], t.priority())] {
-		place.Ahead += c.lines[p].ready
+		place.Ahead += c.inLine(p)
 	}
 	switch {
 	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.working() && !ln.bars(t) }):
@@ -75,7 +79,7 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 func (c *Chain) timeBehind(priority order.Priority, orders int) (total time.Duration) {
 	ahead := 0
 	for _, p := range serviceOrder[:slices.Index(serviceOrder[:], priority)+1] {
-		own := c.lines[p].ready
+		own := c.inLine(p)
 		if p == priority {
 			own = orders
 		}
@@ -91,12 +95,13 @@ func (c *Chain) timeBehind(priority order.Priority, orders int) (total time.Dura
 // timeToDrain returns zero while nothing shows it.
 func (c *Chain) timeToDrain() time.Duration {
 	var byGas time.Duration
+	all := c.quarantine.count
 	for _, p := range serviceOrder {
-		if c.lines[p].ready > 0 {
-			byGas = c.timeBehind(p, c.lines[p].ready)
+		if own := c.inLine(p); own > 0 {
+			byGas, all = c.timeBehind(p, own), all+own
 		}
 	}
-	if drain, known := c.throughput.promise(c.ready()+c.quarantine.count, byGas); known && c.ready() > 0 && c.sharedLaneWorks() {
+	if drain, known := c.throughput.promise(all, byGas); known && c.ready() > 0 && c.sharedLaneWorks() {
 		return drain
 	}
 	return 0
