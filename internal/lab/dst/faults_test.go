@@ -334,10 +334,13 @@ func (w *world) planWeather(deck []fault, end time.Duration) {
 	})
 	repeat(w.paced(150*time.Millisecond, 400*time.Millisecond, time.Second), func() {
 		if len(deck) > 0 {
-			f := pick(w, deck...)
-			w.logf("fault: %s", f.name)
-			w.counts["fault: "+f.name]++
-			f.strike(w)
+			w.strike(pick(w, deck...))
 		}
 	})
+}
+
+func (w *world) strike(f fault) {
+	w.logf("fault: %s", f.name)
+	w.counts["fault: "+f.name]++
+	f.strike(w)
 }

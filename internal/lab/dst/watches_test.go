@@ -246,9 +246,14 @@ var watchFaults = []fault{
 }
 
 // watchedStorm is a storm in which a watch runs beside the clients. An endpoint's faults with logs outlast it.
-func (w *world) watchedStorm(shards int) {
+// The faults that it names are sure to strike, twice each.
+func (w *world) watchedStorm(shards int, sure ...string) {
 	w.keys = shards
 	w.drawWorld()
+	for c := w.chains[0]; len(sure) > 0 && len(c.nodes) < 3; { // So that one may lie about logs.
+		c.MinEndpoints = 0
+		c.addNode()
+	}
 	if w.tuning.MaxQueued = 1000; shards > 1 {
 		w.divide()
 	}
@@ -260,6 +265,11 @@ func (w *world) watchedStorm(shards int) {
 	}
 	for _, shard := range w.shards {
 		shard.planWeather(deck, end)
+	}
+	all := slices.Concat(faults, watchFaults)
+	for _, name := range slices.Concat(sure, sure) {
+		f, shard := all[slices.IndexFunc(all, func(f fault) bool { return f.name == name })], pick(w, w.shards...)
+		shard.after(w.upTo(end-min(end, w.now)), func() { shard.strike(f) })
 	}
 	for gap := end / pick[time.Duration](w, 20, 60); w.now < end; w.run(w.upTo(2 * gap)) {
 		w.tradeOnChain()
@@ -283,6 +293,15 @@ func TestWatchedSeeds(t *testing.T) {
 
 func TestGuardedWatchedSeeds(t *testing.T) {
 	sweep(t, *seedCount/8, withGuard(func(w *world) { w.watchedStorm(pick(w, 1, 1, 1, 2)) })).logCounts(t)
+}
+
+// A storm seldom draws all of these by chance.
+func TestEveryFaultOfWatchesTogetherSeeds(t *testing.T) {
+	storm := func(w *world) {
+		w.watchedStorm(2, "reorg", "reorged traders", "false logs", "paused follower", "restore", "changed resolver", "flood of dust")
+	}
+	t.Run("plain", func(t *testing.T) { sweep(t, *seedCount/40, storm).logCounts(t) })
+	t.Run("guarded", func(t *testing.T) { sweep(t, *seedCount/40, withGuard(storm)).logCounts(t) })
 }
 
 func sprintSubject(id uint64, state order.SubjectState, o owed, runs []*record) string {
@@ -324,6 +343,24 @@ func TestAReorgedCancellationOrUpdateLeavesTheStopOnItsTerms(t *testing.T) {
 		w.awaitArmed(time.Second)
 		v.chain.price = -5
 		w.await("both trades", func() bool { return len(v.tradesBy(v.chain.head)) == 2 })
+	})
+}
+
+func TestASuspendedWatchKeepsItsSubjectsArmed(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		w.suspend(order.Suspension{Name: "a", ChainID: v.chain.ID, Prefix: "{kestrel-watch:stops:"})
+		for id := range uint64(3) {
+			w.putStop(id, stop{opening: 1, trades: 1, below: -5})
+		}
+		v.chain.price = -5
+		w.run(20 * time.Second)
+		v.set(1, stop{opening: 1})
+		w.putStop(2, stop{opening: 1, edits: 1, trades: 1, below: -9})
+		require(len(v.callsMade()) == 0, "the trades are %v", v.callsMade())
+		w.liftAll(false)
+		w.run(3 * blockTime)
+		trades := v.tradesBy(v.chain.head)
+		require(len(trades) == 1 && trades[tradeName(0, versionsPerOpening)] == 1, "the trades are %v", trades)
 	})
 }
 
@@ -506,5 +543,21 @@ func TestAStopOfANewBranchIsArmedBeforeItIsFinal(t *testing.T) {
 		v.set(0, stop{opening: 1, trades: 1, below: -5})
 		v.chain.reorg(2, true)
 		w.awaitArmed(2 * blockTime)
+	})
+}
+
+// Nobody asks a removed watch's resolver, so only a cancellation is safe for a signed run, and frees its lane.
+func TestARemovedWatchsSignedRunNeitherTradesNorBlocksItsLane(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		v.chain.tipFloor = 50 * usualTip
+		w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true})
+		w.await("its signature", func() bool { return len(w.checker.slots) > 0 })
+		run := w.checker.records[0]
+		v.unwantedUntil = w.now + time.Hour
+		w.await("the removal", func() bool { return !w.leader().running.ledger.HasWatches() })
+		w.putStop(0, stop{opening: 1})
+		w.run(gapLimit)
+		require(len(v.tradesBy(v.chain.head)) == 0, "a stop has traded after its trader cancelled it")
+		require(run.order().Ended(), "its call still holds its nonce:%s", lazy(w.describe))
 	})
 }
