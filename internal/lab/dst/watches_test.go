@@ -552,12 +552,12 @@ func TestARemovedWatchsSignedRunNeitherTradesNorBlocksItsLane(t *testing.T) {
 		v.chain.tipFloor = 50 * usualTip
 		w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true})
 		w.await("its signature", func() bool { return len(w.checker.slots) > 0 })
-		run := w.checker.records[0]
 		v.unwantedUntil = w.now + time.Hour
 		w.await("the removal", func() bool { return !w.leader().running.ledger.HasWatches() })
 		w.putStop(0, stop{opening: 1})
-		w.run(gapLimit)
-		require(len(v.tradesBy(v.chain.head)) == 0, "a stop has traded after its trader cancelled it")
-		require(run.order().Ended(), "its call still holds its nonce:%s", lazy(w.describe))
+		removedAt := w.now
+		w.await("its nonce's use", func() bool { return w.leader().running.ledger.Counts()[order.Sent] == 0 })
+		require(len(v.callsMade()) == 0, "a stop has traded after its trader cancelled it")
+		require(w.now-removedAt < 10*time.Second, "its call has blocked its lane for %s", w.now-removedAt)
 	})
 }
