@@ -44,7 +44,7 @@ type Watching struct {
 // Watched is one watch, as its follower needs it.
 type Watched struct {
 	Watch *order.Watch
-	// Generation changes with the definition. The follower then begins again at Next.
+	// Generation changes with the definition, and at the reorg of a final block. The follower then begins again at Next.
 	Generation uint64
 	// Next is the saved cursor: the first block whose logs may name a subject that the ledger lacks.
 	Next uint64

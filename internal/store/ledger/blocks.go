@@ -86,6 +86,9 @@ func (l *Ledger) advance(c *chain, ln *lane, end order.Nonce) {
 
 // rewind undoes every block from a number on.
 func (l *Ledger) rewind(c *chain, from uint64) {
+	if from <= c.Final {
+		l.rereadLogs(c, from)
+	}
 	if from <= max(c.Final, c.AdoptedIn) && from <= c.newest().Ref.Number {
 		c.Final = min(c.Final, from-1)
 		c.forgetLapses()

@@ -104,6 +104,7 @@ func (l *Ledger) rebase(c *chain, base *wire.Nonces) {
 		return o.Inclusion.Block.Number > base.At.Number || listed && o.Adoption.Slot.Nonce >= nonce
 	})
 	l.forgetAdoptedBelowBase(c)
+	l.rereadLogs(c, 0)
 	c.push(base.At, true)
 	c.Final, c.Fork, c.Confirm = base.At.Number, 0, 0
 }

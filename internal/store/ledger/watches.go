@@ -211,6 +211,16 @@ func (l *Ledger) changeWatch(change *wire.WatchChange) error {
 	return nil
 }
 
+// rereadLogs follows the reorg of final blocks, whose successors may name other subjects. The new generation has every subject resolved again.
+func (l *Ledger) rereadLogs(c *chain, from uint64) {
+	for _, w := range l.Watches() {
+		if w.Watch.ChainID == c.ID {
+			w.Next, w.Generation = max(min(w.Next, from), w.Watch.FromBlock), l.meta.Applied
+			l.putWatch(w)
+		}
+	}
+}
+
 func (l *Ledger) passWatchesAt() {
 	l.watches.changedIn = l.meta.Applied
 	l.noteWatchRow(changedInRow, l.meta.Applied)

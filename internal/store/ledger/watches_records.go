@@ -25,7 +25,7 @@ const wordsRow = "#"
 type watchRecord struct {
 	Watch   *order.Watch
 	Changed order.Change
-	// Generation is the index of the entry that last changed it, so a watch that is added again shares none with the one before.
+	// Generation is the index of the entry that last changed it or took its cursor back, so a watch that is added again shares none with the one before.
 	Generation uint64
 	// Removing, Next and Dropped are as in wire.WatchView.
 	Removing      bool

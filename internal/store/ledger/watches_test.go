@@ -399,3 +399,22 @@ func TestAnExpiryThatMovesWithTimeCostsNoBumpAndNoPause(t *testing.T) {
 		}
 	})
 }
+
+// Bug 692.
+func TestTheLogsOfFinalBlocksThatAreReplacedAreReadAgain(t *testing.T) {
+	for from, fork := range map[uint64]func(*rig){
+		firstBlock + 1:    func(r *rig) { r.mine(); r.finalize(); r.forkFinal(r.block(firstBlock + 1)) },
+		stops().FromBlock: func(r *rig) { r.forget(); r.forkDeep(); r.base(firstBlock+5, 0) },
+	} {
+		run(t, func(r *rig) {
+			r.define(stops())
+			passed := r.report()
+			passed.Next = firstBlock + 2
+			r.do(ledger.Op{Resolved: passed})
+			fork(r)
+			if w := r.Watch("stops"); w.Next != from || w.Generation == passed.Generation {
+				r.Errorf("the cursor is %d in generation %d, want %d in a new one", w.Next, w.Generation, from)
+			}
+		})
+	}
+}
