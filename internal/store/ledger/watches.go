@@ -237,7 +237,7 @@ func (ws *watches) removing() (first *Watch) {
 	return first
 }
 
-// keepRemoving ends every command. A removed watch's runs are suspended: none gets a new try, and what is signed finishes.
+// keepRemoving ends every command. It cancels a removed watch's runs in its operator's name, as a client would, so the signed ones get no-ops.
 func (l *Ledger) keepRemoving() {
 	w := l.watches.removing()
 	if w == nil {
@@ -245,12 +245,15 @@ func (l *Ledger) keepRemoving() {
 	}
 	l.by = w.Changed.By
 	for range removedPerApply {
-		s, _, some := w.subjects.Min()
+		s, record, some := w.subjects.Min()
 		if !some {
 			l.putWatch(w)
 			l.watches.byName.Delete(w.Watch.Name)
 			return
 		}
 		l.putSubject(w, s, nil)
+		for _, run := range record.Open {
+			l.cancelFor(l.order(run.ID).Spec.Key, &order.Failure{Reason: order.Cancelled, Detail: "its watch was removed"})
+		}
 	}
 }

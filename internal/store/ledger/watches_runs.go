@@ -40,7 +40,7 @@ func (l *Ledger) RunsIn(slot *order.Order) (runs []*order.Order) {
 	}
 	return slices.DeleteFunc(orders, func(o *order.Order) bool {
 		name, _ := l.RunOf(o)
-		return name == "" || l.Watch(name) == nil || o.Ended() || succeeded(o)
+		return name == "" || o.Ended() || succeeded(o)
 	})
 }
 
