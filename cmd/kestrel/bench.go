@@ -21,6 +21,7 @@ type benchCmd struct {
 	JSON    bool     `help:"Print one JSON object."`
 	Plot    string   `type:"path" placeholder:"FILE.svg" help:"Draw the wait against time, with the faults marked."`
 	Profile string   `type:"path" placeholder:"DIR" help:"Save a CPU profile of each node. It needs a build with -tags faults."`
+	Trace   bool     `help:"Show where the time of a cascade goes. It needs a build with -tags faults."`
 	Dir     string   `type:"existingdir" placeholder:"DIR" help:"Make the cluster on this disk (default: the temporary directory)."`
 	Keep    bool     `help:"Keep the logs, chains and record. A failed run keeps them anyway."`
 
@@ -28,7 +29,7 @@ type benchCmd struct {
 	Requests   string `group:"Load" enum:",separate,gathered" default:"" placeholder:"separate|gathered" help:"One HTTP request for each order, or for each millisecond's orders (the default from 30,000/s)."`
 	Batch      int    `group:"Load" placeholder:"N" help:"Orders arrive N at a time, in one request."`
 	Orders     *int   `group:"Load" placeholder:"N" help:"The size of the burst in T2, T6 and triggers, and of each chain's cascade in the C and R cases."`
-	Resting    *int   `group:"Load" placeholder:"N" help:"Resting orders in triggers, R3 and R8."`
+	Resting    *int   `group:"Load" placeholder:"N" help:"Resting orders in triggers, and beside a cascade."`
 	StoredKeys *int   `group:"Load" placeholder:"N" help:"Ended orders that the stores start with."`
 	Bare       bool   `group:"Load" help:"Send orders without preconditions or simulation."`
 	GasLimits  bool   `group:"Load" help:"Give each order of an R case a gas_limit, which by default none has."`
@@ -45,6 +46,10 @@ type benchCmd struct {
 	ChainModel []string `group:"Full chains" placeholder:"NAME" help:"Run only on this model chain: ethereum, base, arbitrum, arbitrum-async or nitro. Repeatable."`
 	Elasticity float64  `group:"Full chains" placeholder:"E" help:"How readily others leave as fees rise, such as 0.03 or 1.5 (default: drawn from the seed)."`
 	Market     string   `group:"Full chains" placeholder:"SHAPE" help:"The shape of outside demand, such as steady or surge (default: drawn from the seed)."`
+	Room       int      `group:"Full chains" placeholder:"N" help:"Blocks have N times the gas."`
+	Providers  int      `group:"Full chains" placeholder:"N" help:"An R case's providers give N times the calls and gas."`
+	Burn       bool     `group:"Full chains" help:"An R case's trades burn their gas, so that a simulated chain can fill larger blocks."`
+	Hot        string   `group:"Full chains" enum:",tag,market" default:"" placeholder:"tag|market" help:"All of a cascade's stops have one tag, or one market."`
 
 	Cluster string   `group:"Separate machines" type:"existingfile" placeholder:"FILE" help:"Use the running cluster of this cluster.toml or cluster.json."`
 	Witness []string `group:"Separate machines" placeholder:"HOST:PORT" help:"Sidecars on the chains' machines."`
@@ -71,7 +76,7 @@ func (c *benchCmd) options() bench.Options {
 		Case: c.Case, Only: c.Only, Seed: c.Seed, Seconds: countOr(c.Seconds, 0), Rate: countOr(c.Rate, 0), Batch: c.Batch, Requests: c.Requests,
 		Orders: countOr(c.Orders, 0), Resting: countOr(c.Resting, 0), StoredKeys: countOr(c.StoredKeys, 0), Bare: c.Bare, GasLimits: c.GasLimits, Quotas: c.Quotas,
 		Layout: layout, CPUs: c.CPUs, Set: c.Set, Dir: c.Dir, Keep: c.Keep, Profile: c.Profile,
-		Models: c.ChainModel, Elasticity: c.Elasticity, Market: c.Market, Nodes: c.Nodes,
+		Models: c.ChainModel, Elasticity: c.Elasticity, Market: c.Market, Room: c.Room, Providers: c.Providers, Burn: c.Burn, Hot: c.Hot, Trace: c.Trace, Nodes: c.Nodes,
 		Cluster: c.Cluster, Witnesses: c.Witness, Loaders: c.Loader, Progress: os.Stderr,
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/node/trace"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
@@ -40,6 +41,9 @@ func (s *store) step() {
 	if next := s.leader.Step(now); next != s.wakeAt {
 		s.wakeAt = next
 		s.timer.Reset(next - now.Monotonic)
+	}
+	if trace.On() {
+		trace.Holdups(s.leader.Holdups())
 	}
 }
 
@@ -95,7 +99,9 @@ func (s *store) apply(entry replica.Entry, command *ledger.Command) {
 		return
 	}
 	s.leadLocked(func(now dispatch.Clock) {
-		s.metrics.count(changes)
+		if s.metrics.count(changes); trace.On() {
+			traceChanges(changes)
+		}
 		s.leader.Applied(outcomes, changes, now)
 		s.readInbox() // What came meanwhile joins the next entry.
 	})

@@ -33,6 +33,12 @@ const (
 	Gathered = "gathered"
 )
 
+// What all the stops of a cascade may have in common.
+const (
+	HotTag    = "tag"
+	HotMarket = "market"
+)
+
 // Options choose a case and say how to depart from it. A zero field keeps the case's value.
 type Options struct {
 	Case string
@@ -65,6 +71,12 @@ type Options struct {
 	Elasticity float64
 	// Market is the shape of their outside demand.
 	Market string
+	// Room multiplies the gas of their blocks, and Providers the quotas and the gas of an R case's providers.
+	Room, Providers int
+	// Burn has an R case's trades burn their gas, which costs a simulated chain less than the venue's work.
+	Burn bool
+	// Hot gives all of a cascade's stops one HotTag or one HotMarket.
+	Hot string
 
 	// Binary is the kestrel executable. The default is the running one.
 	Binary string
@@ -76,6 +88,8 @@ type Options struct {
 	Keep bool
 	// Profile is a directory for each process's CPU profile.
 	Profile string
+	// Trace follows each order of a cascade through the nodes.
+	Trace bool
 
 	// Cluster is the cluster.json or cluster.toml of a running cluster to use.
 	Cluster string

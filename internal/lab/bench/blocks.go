@@ -36,7 +36,8 @@ func (r *run) writeBlocks() error {
 	return nil
 }
 
-func (c *race) blockTable() ([]byte, error) {
+// readSlots returns those from the market's lead until the load's end.
+func (c *race) readSlots() ([]slotFacts, error) {
 	slots := make([]slotFacts, c.spec.Lead+max(0, c.slotAt(c.run.end)))
 	at := func(slot int) *slotFacts {
 		if slot < -c.spec.Lead || slot+c.spec.Lead >= len(slots) {
@@ -80,6 +81,11 @@ func (c *race) blockTable() ([]byte, error) {
 			s.idealOrders, s.idealPrice = s.idealOrders+1, landing.Price
 		}
 	}
+	return slots, err
+}
+
+func (c *race) blockTable() ([]byte, error) {
+	slots, err := c.readSlots()
 	table := bytes.NewBufferString("slot\tblock\tbase_gwei\tothers_mgas\tours_mgas\tmined\ttip_gwei\tsent\treplaced\tunpooled\tideal_mined\tideal_gwei\n")
 	for i, s := range slots {
 		slices.Sort(s.tips)

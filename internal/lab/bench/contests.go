@@ -215,6 +215,10 @@ func (p *plan) chooseModels() error {
 		if p.contest.hasty && config.Model == market.Ethereum.Name {
 			name, config.BlockTime = "eth-6s", config.BlockTime/2
 		}
+		if p.Room > 1 && config.Rules().Backlogged() {
+			return fmt.Errorf("--room cannot change %s, whose headers do not show its room: choose another with --chain-model", name)
+		}
+		config.GasLimit *= uint64(max(p.Room, 1))
 		m := model{name: name, config: config, rules: config.Rules(), lift: float64(presetLifts[config.ChainID])}
 		if lift, set := p.Set["chain.max_fee_lift"]; set {
 			if m.lift, err = strconv.ParseFloat(lift, 64); err != nil {

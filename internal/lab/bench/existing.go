@@ -139,6 +139,9 @@ func (r *run) join(ctx context.Context) error {
 	if r.Layout.Shards > 0 && r.Layout.Shards != len(status.Shards) {
 		return fmt.Errorf("%s needs %d shards and the cluster has %d: choose the part with --only", r.label(), r.Layout.Shards, len(status.Shards))
 	}
+	if err := r.fitsModels(s); err != nil {
+		return err
+	}
 	if err := s.findChains(ctx); err != nil {
 		return err
 	}
@@ -149,6 +152,15 @@ func (r *run) join(ctx context.Context) error {
 		apart = max(apart, witness.ahead.Abs()+witness.doubt)
 	}
 	s.setup.ClockError, r.site = 2*apart, s
+	return nil
+}
+
+// fitsModels refuses a cluster whose chains are not a contest's, in its order.
+func (p *plan) fitsModels(s *site) error {
+	same := func(m model, chain devnet.Chain) bool { return m.config.ChainID == chain.ChainID }
+	if p.contest != nil && !slices.EqualFunc(p.models, s.info.Chains, same) {
+		return fmt.Errorf("the cluster's chains, %v, are not the models of %s: choose those with --chain-model", s.chainIDs(), p.label())
+	}
 	return nil
 }
 

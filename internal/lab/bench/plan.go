@@ -68,12 +68,13 @@ func standardPlan() plan {
 }
 
 func makePlan(caseName string, s scenario, o Options) (*plan, error) {
-	if min(o.Seconds, o.Rate, o.Batch, o.Orders, o.Resting, o.StoredKeys) < 0 {
-		return nil, errors.New("--seconds, --rate, --batch, --orders, --resting and --stored-keys must not be negative")
+	if min(o.Seconds, o.Rate, o.Batch, o.Orders, o.Resting, o.StoredKeys, o.Room, o.Providers) < 0 {
+		return nil, errors.New("--seconds, --rate, --batch, --orders, --resting, --stored-keys, --room and --providers must not be negative")
 	}
 	p := standardPlan()
 	p.caseName, p.scenario = caseName, s
 	if s.contest != nil {
+		p.contest = s.contest.under(o)
 		s.contest.plan(&p)
 	}
 	if s.plan != nil {
@@ -99,23 +100,30 @@ func (p *plan) accepts(o Options) error {
 	}
 	l := o.Layout
 	shaped := l.Shape != "" || l.Guard || l.Stores+l.Signers+l.Executors+l.Keys+l.Shards+len(o.CPUs)+len(o.Set)+o.StoredKeys != 0
+	cascades := p.contest != nil && p.contest.cascades > 0
 	switch {
-	case o.Orders > 0 && p.Orders == 0 && (p.contest == nil || p.contest.cascades == 0), o.Resting > 0 && p.Resting == 0:
+	case !cascades && (o.Orders > 0 && p.Orders == 0 || o.Resting > 0 && p.Resting == 0):
 		return fmt.Errorf("%s has no burst for --orders, or no book for --resting", p.caseName)
+	case !cascades && (o.Trace || o.Room > 0 || o.Hot != ""):
+		return errors.New("--trace, --room and --hot go with a cascade on full chains, such as R2")
 	case p.contest == nil && (len(o.Models) > 0 || o.Elasticity != 0 || o.Market != ""):
 		return errors.New("--chain-model, --elasticity and --market go with the cases on full chains, C1 to C7 and the R cases")
 	case o.GasLimits && (p.contest == nil || p.contest.real == nil):
 		return errors.New("--gas-limits goes with the R cases, since the others' orders have limits anyway")
-	case o.Quotas && (p.contest == nil || p.contest.real == nil):
-		return errors.New("--quotas goes with the R cases, which have providers")
+	case (o.Quotas || o.Providers > 0 || o.Burn) && (p.contest == nil || p.contest.real == nil):
+		return errors.New("--quotas, --providers and --burn go with the R cases, which have providers and a venue")
+	case o.Burn && (p.contest.real.pools || p.contest.real.enforced):
+		return fmt.Errorf("%s needs its own venue, so it cannot use --burn: choose another part with --only", p.label())
 	case p.outside != (len(l.RPC) > 0):
 		return errors.New("--rpc goes with --case anvil, which needs it")
 	case o.Cluster == "" && len(o.Witnesses)+len(o.Loaders) > 0:
 		return errors.New("--witness and --loader need --cluster")
 	case o.Cluster != "" && shaped:
 		return errors.New("--cluster is used as it is, so its shape, settings and stored keys cannot be given")
-	case o.Cluster != "" && (p.routed || p.outside || p.contest != nil || o.Nodes != "" || p.finality != nil || len(p.Set)+p.StoredKeys > 0):
+	case o.Cluster != "" && (p.routed || p.outside || o.Nodes != "" || p.finality != nil || p.StoredKeys > 0 || len(p.Set) > 0 && p.contest == nil):
 		return fmt.Errorf("%s needs a cluster of its own, so it cannot use --cluster", p.label())
+	case len(o.Witnesses)+len(o.Loaders) > 0 && p.contest != nil:
+		return fmt.Errorf("%s takes no --witness or --loader: run it on the chains' machine", p.label())
 	}
 	return nil
 }
@@ -152,6 +160,11 @@ func (p *plan) listChanges() {
 	note(p.patience > 0, "clients give up after %s", p.patience)
 	note(p.Orders > 0, "a burst of %d orders", p.Orders)
 	note(p.Resting > 0, "%d resting orders", p.Resting)
+	note(p.Room > 1, "blocks have %d times the gas", p.Room)
+	note(p.Providers > 1, "providers give %d times as much", p.Providers)
+	note(p.Burn, "trades burn their gas")
+	note(p.Hot != "", "all stops have one %s", p.Hot)
+	note(p.Trace, "the nodes note their steps")
 	if note(p.Cluster != "", "an existing cluster, as it was configured"); p.Cluster != "" {
 		note(len(p.Loaders) > 0, "the load comes from %d processes", len(p.Loaders))
 		return
@@ -235,7 +248,9 @@ func (p *plan) load(chains []uint64) load.Config {
 // configure applies Set, as if each were a line of cluster.toml.
 func (p *plan) configure(file *config.File) error {
 	for i := 0; p.contest != nil && p.contest.real != nil && i < len(file.Chains); i++ {
-		file.Chains[i].Allow = append(file.Chains[i].Allow, config.AllowFile{To: config.Address(p.contest.real.venue())})
+		if !p.Burn { // The perps contract is allowed already.
+			file.Chains[i].Allow = append(file.Chains[i].Allow, config.AllowFile{To: config.Address(p.contest.real.venue())})
+		}
 		if p.Quotas {
 			file.Chains[i].Quota = quotasOf(p.contest.real.providers)
 		}

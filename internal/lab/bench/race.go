@@ -61,6 +61,8 @@ type race struct {
 	churn *upset
 	// yardstick is set if the orders trade on the venue.
 	yardstick yardstick
+	// breakdown is set if the run is traced.
+	breakdown *Breakdown
 }
 
 // callCount is what each of a chain's endpoints had served at a time.
@@ -130,7 +132,7 @@ func (c *race) load() load.Config {
 	config.Stages, config.Mix = nil, nil
 	if s := c.run.contest.real; s != nil {
 		config.Venue, config.Pools, config.Troubled, config.Churned = !s.pools, s.pools, s.troubled, s.churned
-		config.Enforced = s.enforced
+		config.Enforced, config.Burnt = s.enforced, s.burnt
 		config.GasLimits, config.MaxFee = c.run.GasLimits, generosity*c.rules.OrderGas*c.rules.Ceiling
 	}
 	return config
@@ -149,9 +151,10 @@ func (c *race) fillBlocks() int { return max(10, int(20*time.Second/c.rules.Bloc
 
 func (c *race) rest(ctx context.Context) error {
 	contest, config := c.run.contest, c.load()
-	if config.UrgentStops = contest.fills; contest.flood {
+	if config.UrgentStops = contest.fills; contest.flood || c.run.Hot == HotTag {
 		config.Tag = floodTag
 	}
+	config.OneMarket = c.run.Hot == HotMarket
 	generator, err := c.run.generator(config)
 	if count := c.stops(); err == nil && count > 0 {
 		total := max(count, c.run.Resting)

@@ -32,6 +32,8 @@ type setting struct {
 	enforced bool
 	// pools has them trade on the pools, in place of the venue.
 	pools bool
+	// burnt has them burn their gas in the perps contract.
+	burnt bool
 	// troubled adds a rival, hostile orders and urgent ones.
 	troubled bool
 	// positions rest on triggers of their own.
@@ -77,9 +79,28 @@ func (c *race) callsPerOrder() float64 {
 	return calls + forTheGasTrial
 }
 
+// under returns the contest with the providers and the trades that the options ask for.
+func (c *contest) under(o Options) *contest {
+	if c.real == nil {
+		return c
+	}
+	times := max(o.Providers, 1)
+	return c.with(func(c *contest) {
+		c.real = new(*c.real)
+		c.real.burnt, c.real.providers = o.Burn, slices.Clone(c.real.providers)
+		for i := range c.real.providers {
+			c.real.providers[i].WeightedLimit *= float64(times)
+			c.real.providers[i].GasPerSecond *= float64(times)
+		}
+	})
+}
+
 func (s *setting) venue() common.Address {
-	if s.pools {
+	switch {
+	case s.pools:
 		return perps.PoolsAddress
+	case s.burnt:
+		return perps.Address
 	}
 	return perps.VenueAddress
 }

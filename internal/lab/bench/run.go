@@ -59,6 +59,8 @@ type run struct {
 	// races holds a contest's chains, and atFault is told when each episode begins.
 	races   []*race
 	atFault func()
+	// traces are the nodes' steps, if they were asked for.
+	traces []*traced
 
 	mu sync.Mutex
 	// crashes are the nodes that ended unasked.
@@ -127,6 +129,9 @@ func (r *run) perform(ctx context.Context) (*Result, error) {
 	if err := r.everyRace(ctx, (*race).readStall); err != nil {
 		return nil, err
 	}
+	if err := r.everyRace(ctx, (*race).breakDown); err != nil {
+		return nil, err
+	}
 	return r.result(measured), r.writeBlocks()
 }
 
@@ -135,6 +140,13 @@ func (r *run) drive(ctx context.Context) error {
 	send, err := r.readyLoad(ctx)
 	if err != nil {
 		return err
+	}
+	if r.Trace {
+		stop, err := r.startTracing(ctx)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	r.storesBefore = r.readStores(ctx)
 	r.start = time.Now().Add(headStart)

@@ -69,6 +69,8 @@ type Standing struct {
 	OverR2   *float64 `json:"over_r2_ms,omitzero"`
 	besideR2 func(float64) float64
 
+	Time *Breakdown `json:"time,omitzero"`
+
 	goals []Goal
 }
 
@@ -134,6 +136,7 @@ func (c *race) standing(entrants []entrant) *Standing {
 	contest, blockTime := c.run.contest, c.rules.BlockTime
 	s := &Standing{
 		Run: c.run.name, Model: c.name, Market: c.spec.Shape, Elasticity: rounded(market.New(c.rules, c.spec).Elasticity), Lift: c.lift, Orders: len(entrants),
+		Time: c.breakdown,
 	}
 	ours := s.tally(entrants)
 	a, b := c.play(ideal.Without, entrants), c.play(ideal.Before, entrants)

@@ -17,6 +17,12 @@ type storeWork struct {
 	busySeconds, syncSeconds, syncs float64
 }
 
+func (w *storeWork) metrics() map[string]*float64 {
+	return map[string]*float64{
+		"kestrel_store_busy_seconds_total": &w.busySeconds, "kestrel_raft_sync_seconds_sum": &w.syncSeconds, "kestrel_raft_sync_seconds_count": &w.syncs,
+	}
+}
+
 // readStores leaves out those that do not answer.
 func (s *site) readStores(ctx context.Context) map[string]storeWork {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -24,10 +30,7 @@ func (s *site) readStores(ctx context.Context) map[string]storeWork {
 	all := map[string]storeWork{}
 	for _, node := range s.info.Nodes {
 		w := storeWork{at: time.Now()}
-		wanted := map[string]*float64{
-			"kestrel_store_busy_seconds_total": &w.busySeconds, "kestrel_raft_sync_seconds_sum": &w.syncSeconds, "kestrel_raft_sync_seconds_count": &w.syncs,
-		}
-		if node.Role == devnet.RoleStore && s.scrape(ctx, node, wanted) == nil {
+		if node.Role == devnet.RoleStore && s.scrape(ctx, node, w.metrics()) == nil {
 			all[node.Name] = w
 		}
 	}

@@ -101,7 +101,16 @@ func (r *Result) String() string {
 			}
 			p.row("%s\t%s\t%s\t%s", verdict, g.Goal, value, g.Of)
 		}
-	}) + r.standingsTable()
+	}) + r.breakdowns() + r.standingsTable()
+}
+
+func (r *Result) breakdowns() (text string) {
+	for _, s := range r.Standings {
+		if s.Time != nil {
+			text += fmt.Sprintf("\nWhere the time went in %s on %s:\n\n%s", s.Run, s.Model, s.Time)
+		}
+	}
+	return text
 }
 
 func (r *Result) writeWaits(p page) {

@@ -43,12 +43,16 @@ type Config struct {
 	Mix    Mix
 	// Tag, if it is set, replaces the position in every key's tag, so that all orders are one account's.
 	Tag string
+	// OneMarket puts every trade in the first market.
+	OneMarket bool
 	// Gas, if it is set, is what each call uses, in place of what the trade alone needs.
 	Gas uint64
 	// Venue sends each trade to the venue whose gas is real work, for a trader of its own. Troubled makes some of its Near stops Taken or Hostile.
 	Venue, Troubled bool
 	// Enforced has the venue enforce each trade's precondition on its health, and declares that.
 	Enforced bool
+	// Burnt gives such a trade to the perps contract instead, which burns about the gas that it takes on the venue in a batch.
+	Burnt bool
 	// Churned makes some of its Near stops Contested, Withdrawn or Revised.
 	Churned bool
 	// Pools sends each trade to the pools instead, also for a trader of its own.

@@ -54,6 +54,9 @@ func NewExchange(config Config) (*Exchange, error) {
 	if config.Pools {
 		markets = perps.Pools
 	}
+	if config.OneMarket {
+		markets = 1
+	}
 	return &Exchange{
 		config: config, kinds: slices.Sorted(maps.Keys(config.Mix)),
 		traders: newPopularity(config.Traders), markets: newPopularity(markets),

@@ -40,12 +40,18 @@ func troubledKind(n int) Kind {
 // SoundOf is how many of the first positions are Sound.
 func SoundOf(positions int) int { return positions - (positions+exposedEvery-1)/exposedEvery }
 
+// burntGas is what a Burnt trade uses, besides its transaction.
+const burntGas = 145_000
+
 // onVenue moves a trade to the venue. Its preconditions read the price and the position's health, as a liquidation's would.
 func (t *ticket) onVenue(order *client.Request) {
 	order.To = perps.VenueAddress
 	least := t.between(0.3, 0.5)
 	if order.Preconditions[1] = t.health(client.Gte, least); t.config.Enforced {
 		order.Data, order.Preconditions[1].Enforced = perps.IfHealthy(order.Data, int64(least)), true
+	}
+	if t.config.Burnt {
+		order.To, order.Data = perps.Address, perps.Heavy(order.Data, burntGas)
 	}
 	switch t.kind {
 	case Taken, Closed:
@@ -78,7 +84,7 @@ func (g *Generator) Trades(count int) [][]byte {
 	for n := range uint64(count) {
 		t := g.exchange.draw(n)
 		trade := t.trade(t.key(), t.size(), 0)
-		if t.config.Enforced {
+		if t.config.Enforced || t.config.Burnt {
 			trade = t.order().Data
 		}
 		byMarket[t.market] = append(byMarket[t.market], trade)

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/kestrel-perps/kestrel/internal/node/failpoint"
+	"github.com/kestrel-perps/kestrel/internal/node/trace"
 )
 
 const (
@@ -45,6 +46,7 @@ func Register(mux *http.ServeMux, registry *prometheus.Registry, ready func() er
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
 	failpoint.Register(mux)
+	trace.Register(mux)
 }
 
 func report(w http.ResponseWriter, problem error) {
