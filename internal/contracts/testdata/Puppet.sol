@@ -5,6 +5,9 @@ pragma solidity 0.8.39;
 contract Puppet {
     mapping(uint256 => uint256) public cells;
 
+    /// Is a little more than a round of `accrue` takes.
+    uint256 private constant GAS_PER_ROUND = 60;
+
     event Traded(uint256 indexed cell, uint256 amount);
 
     /// Adds to a cell. Bytes after the arguments add their first word too.
@@ -54,26 +57,36 @@ contract Puppet {
         cells[market] = 0;
     }
 
-    /// Accrues and trades, and swallows any failure of that. It reverts if the cell `refused` is set.
-    function tradeQuietly(uint256 cell, uint256 market, uint256 excused, uint256 refused) external {
+    /// Trades, after accruing each market that has a bit in `markets`, and swallows any failure of that. It reverts if the cell `refused` is set.
+    /// A `wary` one first looks whether it has the gas, and otherwise spends what a trade does. Either wants `spare` gas left after accruing.
+    function tradeQuietly(uint256 cell, uint256 markets, uint256 excused, uint256 refused, uint256 wary, uint256 spare) external {
         require(cells[refused] == 0);
-        try this.accrueAndTrade(cell, market, excused) {} catch {}
+        uint256 due;
+        for (uint256 market = 0; markets >> market != 0; market++) due += (markets >> market & 1) * cells[market];
+        if (wary != 0 && gasleft() < due * GAS_PER_ROUND) cells[~cell]++;
+        else try this.accrueAndTrade(cell, markets, excused, spare) {} catch {}
     }
 
-    function accrueAndTrade(uint256 cell, uint256 market, uint256 excused) external {
-        accrue(market, excused);
+    function accrueAndTrade(uint256 cell, uint256 markets, uint256 excused, uint256 spare) external {
+        for (uint256 market = 0; markets >> market != 0; market++) if (markets >> market & 1 != 0) accrue(market, excused);
+        require(gasleft() >= spare);
+        settle(cell);
+    }
+
+    /// Is tradeQuietly for a trade that cheaply makes one market's work needless, as a deposit may spare others a long search.
+    function waiveQuietly(uint256 cell, uint256 market, uint256 refused) external {
+        require(cells[refused] == 0);
+        try this.waiveAndTrade(cell, market) {} catch {}
+    }
+
+    function waiveAndTrade(uint256 cell, uint256 market) external {
+        cells[market] = 0;
+        settle(cell);
+    }
+
+    function settle(uint256 cell) private {
         while (cells[cell] == type(uint256).max) {} // It has become too dear.
         require(cells[cell] != 1); // Its price has moved.
-        cells[cell]++;
-    }
-
-    /// Accrues several markets and trades, and swallows any failure of that.
-    function tradeAcross(uint256 cell, uint256 markets) external {
-        try this.accrueAllAndTrade(cell, markets) {} catch {}
-    }
-
-    function accrueAllAndTrade(uint256 cell, uint256 markets) external {
-        for (uint256 market = 0; market < markets; market++) accrue(market, type(uint256).max);
         cells[cell]++;
     }
 
