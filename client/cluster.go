@@ -88,6 +88,8 @@ type Lane struct {
 	// Halt is why the lane itself is halted, if it is.
 	Halt string `json:"halt,omitzero"`
 	Diagnosis
+	// Unstarted means that it has no journal yet, so that its nonces, but for UsedNonce, are not known.
+	Unstarted bool `json:"unstarted,omitzero"`
 	// FirstNonce is where the journal starts.
 	FirstNonce uint64 `json:"first_nonce"`
 	// UsedNonce is the next nonce of a key that was used before its lane. The lane starts once an operator has accepted it.
@@ -97,9 +99,10 @@ type Lane struct {
 	// MinedNonce is the first nonce that is not mined.
 	MinedNonce uint64 `json:"mined_nonce"`
 	// NextNonce is the first nonce that is not journaled.
-	NextNonce uint64    `json:"next_nonce"`
-	Balance   Amount    `json:"balance"`
-	Blocking  *Blocking `json:"blocking,omitzero"`
+	NextNonce uint64 `json:"next_nonce"`
+	// Balance is left out until it has been read.
+	Balance  Amount    `json:"balance,omitzero"`
+	Blocking *Blocking `json:"blocking,omitzero"`
 	// LastsMS is how long the balance lasts at its present pace, without top-ups. It is absent while no pace is known.
 	LastsMS int64 `json:"lasts_ms,omitzero"`
 	// Treasury is present if the key is one.
@@ -110,7 +113,7 @@ type Lane struct {
 type Funds struct {
 	ChainID  uint64         `json:"chain_id"`
 	Signer   common.Address `json:"signer"`
-	Balance  Amount         `json:"balance"`
+	Balance  Amount         `json:"balance,omitzero"`
 	LastsMS  int64          `json:"lasts_ms,omitzero"`
 	Treasury *Treasury      `json:"treasury,omitzero"`
 }
@@ -150,6 +153,8 @@ type Status struct {
 	// Node is the executor that answered.
 	Node string    `json:"node"`
 	Now  time.Time `json:"now"`
+	// Scope is that of the token that asked.
+	Scope string `json:"scope,omitzero" jsonschema:"enum=read,enum=submit,enum=admin"`
 	// Health is Healthy only while there are no Warnings and no Troubles.
 	Health   string    `json:"health" jsonschema:"enum=healthy,enum=degraded"`
 	Warnings []Warning `json:"warnings"`
@@ -215,6 +220,8 @@ type Chain struct {
 	Followers  []string `json:"followers"`
 	HeadBlock  uint64   `json:"head_block"`
 	FinalBlock uint64   `json:"final_block"`
+	// Unread means that some shard has yet to read a block of it, so that HeadBlock and FinalBlock are not known.
+	Unread bool `json:"unread,omitzero"`
 	// Queued is how many due orders are not signed yet.
 	Queued int   `json:"queued"`
 	Queue  Queue `json:"queue"`
@@ -264,20 +271,21 @@ type Queue struct {
 	Urgent int `json:"urgent"`
 	Normal int `json:"normal"`
 	Low    int `json:"low"`
-	// Forbidden of them wait for the policy, and PricedOut for lower fees.
+	// Forbidden of them wait for the policy, PricedOut for lower fees, and Suspended for a lift.
 	Forbidden int `json:"forbidden"`
 	PricedOut int `json:"priced_out"`
+	Suspended int `json:"suspended,omitzero"`
 	// DrainMS is how long the rest should take to be signed. It is 0 while nothing shows that.
 	DrainMS int64 `json:"drain_ms"`
 }
 
 // Fees is what a chain charges, in wei per gas, and what has been paid on it.
 type Fees struct {
-	// BaseFee is the newest block's, and OwnFee the part of it that Kestrel's gas has caused.
-	BaseFee Amount `json:"base_fee" jsonschema:"format=uint64"`
-	OwnFee  Amount `json:"own_fee" jsonschema:"format=uint64"`
+	// BaseFee is the newest block's, and OwnFee the part of it that Kestrel's gas has caused. They and Tip are left out until they have been read.
+	BaseFee Amount `json:"base_fee,omitzero" jsonschema:"format=uint64"`
+	OwnFee  Amount `json:"own_fee,omitzero" jsonschema:"format=uint64"`
 	// Tip is what normal orders offer.
-	Tip Amount `json:"tip" jsonschema:"format=uint64"`
+	Tip Amount `json:"tip,omitzero" jsonschema:"format=uint64"`
 	// Ceiling is the one in force for calls, whether it is configured or set.
 	Ceiling Amount `json:"ceiling" jsonschema:"format=uint64"`
 	// Spent is the wei that mined transactions have paid in fees, since version 4.

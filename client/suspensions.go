@@ -11,15 +11,15 @@ import (
 	"github.com/ethereum/go-ethereum/common/hexutil"
 )
 
-// SuspendInput says which of a chain's orders are not to be signed. It covers them all, unless Contract, Selector or Prefix narrows it.
+// SuspendInput says which of a chain's orders are not to be signed. It covers them all, unless Contract, Function or Prefix narrows it.
 type SuspendInput struct {
 	// Name is up to 24 lower-case letters, digits or hyphens.
 	Name    string `json:"name" jsonschema:"required"`
 	ChainID uint64 `json:"chain_id" jsonschema:"required,minimum=1"`
 	// Contract is the address that the orders call.
 	Contract *common.Address `json:"contract,omitzero"`
-	// Selector is the four bytes with which their data starts.
-	Selector hexutil.Bytes `json:"selector,omitzero" jsonschema:"maxLength=10"`
+	// Function is the one that they call, as a signature such as "liquidate(address)" or as its four bytes in hex.
+	Function string `json:"function,omitzero" jsonschema:"format=ascii,maxLength=1024"`
 	// Prefix is the start of their keys.
 	Prefix string `json:"prefix,omitzero" jsonschema:"format=name"`
 	// Ahead sets it for orders that are yet to come. Otherwise it is refused as a slip unless it covers an unsigned order, or has no prefix

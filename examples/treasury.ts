@@ -22,6 +22,6 @@ await kestrel.wait(order.key);
 
 for (const { signer, balance, treasury } of await lanes()) {
   const note = treasury ? `, and has paid ${formatEther(treasury.paid)} of ${formatEther(treasury.dailyCap)}` : "";
-  console.log(`${signer} has ${formatEther(balance)} coins${note}`);
+  console.log(`${signer} has ${balance === undefined ? "unknown" : formatEther(balance)} coins${note}`);
 }
 await expectOnChain({ position: 1n, fills: 1n });

@@ -25,6 +25,10 @@ These were argued on paper, and none was measured. With no suspension, a try cos
 **Evidence.** The simulation requires that no order gets a try between the entries that set and lift a suspension which covers it, and catches a planted violation. Its storms with a watch draw suspensions and both kinds of lift, with restores and two shards.
 The first run panicked: a sift took every order for a stop.
 
+**The guide was followed** on real processes, with two shards, the guard, a watch and a scripted keeper that traded from outside. Each of 13 traders had one fill, and the watch's four stops closed.
+The other keeper also traded two stops on a wick during an outage of the endpoints. Kestrel never saw them fire, so they were in no count. The manual had offered `--cancel` as a quicker way to take over, which would have left both to trade again.
+So the guide now cancels by the other keeper's records alone, and adds the rest of an `oco` set, which Kestrel cannot know to have been won.
+
 ## Limits
 
 - A pass is a sift's. It reads conditions as views and no postconditions, and nothing is sifted while a chain is paused or has no working lane.

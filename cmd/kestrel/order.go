@@ -34,6 +34,11 @@ func (c *orderCommand) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if c.Tx != nil && len(order.Members) > 0 && c.Wait == nil && !c.Logs && !c.JSON {
+			if shown, err := c.showCarrier(ctx, api); shown || err != nil {
+				return err
+			}
+		}
 		if c.Wait != nil && len(order.Members) > 1 {
 			return undecided("that transaction carries %d orders, which may end differently; wait for each by its key", len(order.Members))
 		}
@@ -53,6 +58,19 @@ func (c *orderCommand) run(ctx context.Context) error {
 		}
 		return gravest(printAnswer(&c.apiFlags, c.table, order), err)
 	})
+}
+
+// showCarrier reports false for a token with a prefix, which may see only its own members.
+func (c *orderCommand) showCarrier(ctx context.Context, api *client.Client) (shown bool, _ error) {
+	ctx, cancel := c.trying(ctx)
+	defer cancel()
+	carrier, err := api.Carrier(ctx, *c.Tx)
+	if problem, ok := errors.AsType[*client.Problem](err); ok && problem.Code == client.CodeForbidden {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, printAnswer(&c.apiFlags, tables.Carrier, carrier)
 }
 
 // table keeps another hash from passing for the transaction that the order's state describes.

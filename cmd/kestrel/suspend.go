@@ -34,7 +34,7 @@ type suspendAddCommand struct {
 func (c *suspendAddCommand) Run(ctx context.Context) error {
 	input := client.SuspendInput{Name: c.Name, ChainID: c.ChainID, Contract: (*common.Address)(c.Contract), Ahead: c.Ahead}
 	if c.Function != nil && !c.Function.Any {
-		input.Selector = c.Function.Bytes[:]
+		input.Function = fmt.Sprintf("%#x", c.Function.Bytes)
 	}
 	if c.Prefix != nil {
 		if input.Prefix = *c.Prefix; input.Prefix == "" {

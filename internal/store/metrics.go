@@ -148,9 +148,11 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 			drain = math.NaN()
 		}
 		gauge(chainDrain, drain, id)
-		gauge(chainBaseFee, float64(c.Queue.BaseFee), id)
-		gauge(chainOwnFee, float64(c.Queue.OwnFee), id)
-		gauge(chainTip, float64(c.Queue.Tip), id)
+		if c.Queue.HasFees() {
+			gauge(chainBaseFee, float64(c.Queue.BaseFee), id)
+			gauge(chainOwnFee, float64(c.Queue.OwnFee), id)
+			gauge(chainTip, float64(c.Queue.Tip), id)
+		}
 		gauge(chainSpent, c.Chain.Spent.Float64(), id)
 		for _, q := range c.Quotas {
 			gauge(rpcBudget, q.Limit, id, strconv.Itoa(q.Place))
@@ -163,7 +165,9 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for _, l := range slices.DeleteFunc(view.Lanes, func(l wire.LaneView) bool { return l.Retired }) {
 		labels := []string{strconv.FormatUint(l.Lane.ID.ChainID, 10), l.Lane.ID.Signer.Hex()}
 		gauge(laneGap, l.BlockedFor.Seconds(), labels...)
-		gauge(laneBalance, l.Lane.Balance.Float64(), labels...)
+		if l.HasBalance() {
+			gauge(laneBalance, l.Lane.Balance.Float64(), labels...)
+		}
 		gauge(laneLasts, cmp.Or(l.Lasts.Seconds(), math.Inf(1)), labels...)
 		if t := l.Treasury; t != nil {
 			gauge(treasuryPaid, t.Paid.Float64(), labels...)

@@ -101,4 +101,10 @@ type QueueView struct {
 	BaseFee, OwnFee, Tip uint64
 	// Budget is the gas that normal orders may use in a block, which holds GasLimit.
 	Budget, GasLimit uint64
+	// Suspended of Orders wait for a lift.
+	Suspended int
+	// Signed counts the orders that were signed in each of the last whole seconds, the newest first.
+	Signed []int
+	// Backlog is for how long orders have waited for checks and signatures, since the queue was last empty.
+	Backlog time.Duration
 }

@@ -10914,8 +10914,8 @@ func (z *Progress) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *QueueView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendArrayHeader(o, uint32(3))
 	for za0001 := range z.Orders {
 		o = msgp.AppendInt(o, z.Orders[za0001])
@@ -10928,6 +10928,12 @@ func (z *QueueView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Tip)
 	o = msgp.AppendUint64(o, z.Budget)
 	o = msgp.AppendUint64(o, z.GasLimit)
+	o = msgp.AppendInt(o, z.Suspended)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Signed)))
+	for za0002 := range z.Signed {
+		o = msgp.AppendInt(o, z.Signed[za0002])
+	}
+	o = msgp.AppendDuration(o, z.Backlog)
 	return
 }
 
@@ -11024,6 +11030,47 @@ func (z *QueueView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Suspended, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Suspended")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signed")
+			return
+		}
+		if zb0003 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Signed) >= int(zb0003) {
+			z.Signed = (z.Signed)[:zb0003]
+		} else {
+			z.Signed = make([]int, zb0003)
+		}
+		for za0002 := range z.Signed {
+			z.Signed[za0002], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Signed", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Backlog, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Backlog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11038,7 +11085,7 @@ func (z *QueueView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *QueueView) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (3 * (msgp.IntSize)) + msgp.IntSize + msgp.IntSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.ArrayHeaderSize + (3 * (msgp.IntSize)) + msgp.IntSize + msgp.IntSize + msgp.DurationSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Signed) * (msgp.IntSize)) + msgp.DurationSize
 	return
 }
 

@@ -18,6 +18,7 @@ const roots = [
   "Position",
   "SettingsInput",
   "Lane",
+  "Carrier",
   "Status",
   "Recovery",
   "SubjectPage",

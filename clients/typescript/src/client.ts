@@ -9,6 +9,7 @@ import { Deadline } from "./time.ts";
 import type {
   Address,
   CancelSummary,
+  Carrier,
   Chain,
   Hex,
   Lane,
@@ -111,6 +112,11 @@ export class Kestrel {
   /** Returns the order that has an attempt with this hash. Of a carrier that is the first of its `members`. */
   transaction(hash: Hex, options?: CallOptions): Promise<Order> {
     return this.#look(`/v1/transactions/${encodeURIComponent(hash)}`, options);
+  }
+
+  /** Returns the carrier that has an attempt with this hash. It needs a token with no prefix. */
+  carrier(hash: Hex, options?: CallOptions): Promise<Carrier> {
+    return this.#look(`/v1/carriers/${encodeURIComponent(hash)}`, options);
   }
 
   /** Returns the order once it has reached or passed `state`, or has ended. Check its `state`: it may have failed. */

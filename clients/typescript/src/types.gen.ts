@@ -851,6 +851,10 @@ export interface Lane {
    */
   detail?: string;
   /**
+   * `unstarted` means that it has no journal yet, so that its nonces, but for `usedNonce`, are not known.
+   */
+  unstarted?: boolean;
+  /**
    * `firstNonce` is where the journal starts.
    */
   firstNonce: number;
@@ -870,7 +874,10 @@ export interface Lane {
    * `nextNonce` is the first nonce that is not journaled.
    */
   nextNonce: number;
-  balance: bigint;
+  /**
+   * `balance` is left out until it has been read.
+   */
+  balance?: bigint;
   blocking?: Blocking;
   /**
    * `lastsMs` is how long the balance lasts at its present pace, without top-ups. It is absent while no pace is known.
@@ -880,6 +887,53 @@ export interface Lane {
    * `treasury` is present if the key is one.
    */
   treasury?: Treasury;
+}
+
+/**
+ * A carrier's member, with what the carrier did for it.
+ */
+export interface Rider {
+  key: string;
+  revision: number | bigint;
+  /**
+   * `state` is its order's now, which another carrier may have brought about.
+   */
+  state: State;
+  /**
+   * These are as in Order, but of this carrier alone. They are left out until it is mined, and if the try was void by then or is no longer listed.
+   */
+  outcome?: Outcome;
+  skipReason?: string;
+  gasUsed?: bigint;
+  feePaid?: bigint;
+}
+
+/**
+ * One transaction to the guard, with what became of each order's try in it.
+ */
+export interface Carrier {
+  chainId: number;
+  signer: Address;
+  nonce: number;
+  guard: Address;
+  /**
+   * `state` is its own, whatever its members' are. It has failed if a no-op has used its nonce.
+   */
+  state: State;
+  /**
+   * These describe the transaction that used the nonce, as in Order. `feePaid` is the whole fee.
+   */
+  txHash: Hex;
+  outcome?: Outcome;
+  blockNumber?: bigint;
+  blockHash?: Hex;
+  gasUsed?: bigint;
+  feePaid?: bigint;
+  updateFee?: bigint;
+  revertReason?: string;
+  revertData?: Hex;
+  attempts: Attempt[];
+  riders: Rider[];
 }
 
 /**
@@ -977,10 +1031,11 @@ export interface Queue {
   normal: number;
   low: number;
   /**
-   * `forbidden` of them wait for the policy, and `pricedOut` for lower fees.
+   * `forbidden` of them wait for the policy, `pricedOut` for lower fees, and `suspended` for a lift.
    */
   forbidden: number;
   pricedOut: number;
+  suspended?: number;
   /**
    * `drainMs` is how long the rest should take to be signed. It is 0 while nothing shows that.
    */
@@ -992,14 +1047,14 @@ export interface Queue {
  */
 export interface Fees {
   /**
-   * `baseFee` is the newest block's, and `ownFee` the part of it that Kestrel's gas has caused.
+   * `baseFee` is the newest block's, and `ownFee` the part of it that Kestrel's gas has caused. They and `tip` are left out until they have been read.
    */
-  baseFee: bigint;
-  ownFee: bigint;
+  baseFee?: bigint;
+  ownFee?: bigint;
   /**
    * `tip` is what normal orders offer.
    */
-  tip: bigint;
+  tip?: bigint;
   /**
    * `ceiling` is the one in force for calls, whether it is configured or set.
    */
@@ -1116,6 +1171,10 @@ export interface Chain {
   headBlock: number;
   finalBlock: number;
   /**
+   * `unread` means that some shard has yet to read a block of it, so that `headBlock` and `finalBlock` are not known.
+   */
+  unread?: boolean;
+  /**
    * `queued` is how many due orders are not signed yet.
    */
   queued: number;
@@ -1154,7 +1213,7 @@ export interface Second {
 export interface Funds {
   chainId: number;
   signer: Address;
-  balance: bigint;
+  balance?: bigint;
   lastsMs?: number;
   treasury?: Treasury;
 }
@@ -1353,6 +1412,10 @@ export interface Status {
   node: string;
   now: Date;
   /**
+   * `scope` is that of the token that asked.
+   */
+  scope?: "read" | "submit" | "admin";
+  /**
    * `health` is `healthy` only while there are no `warnings` and no `troubles`.
    */
   health: "healthy" | "degraded";
@@ -1492,7 +1555,7 @@ export interface SubjectRuns {
 }
 
 /**
- * Says which of a chain's orders are not to be signed. It covers them all, unless `contract`, `selector` or `prefix` narrows it.
+ * Says which of a chain's orders are not to be signed. It covers them all, unless `contract`, `function` or `prefix` narrows it.
  */
 export interface SuspendInput {
   /**
@@ -1505,9 +1568,9 @@ export interface SuspendInput {
    */
   contract?: Address;
   /**
-   * `selector` is the four bytes with which their data starts.
+   * `function` is the one that they call, as a signature such as "liquidate(address)" or as its four bytes in hex.
    */
-  selector?: Hex;
+  function?: string;
   /**
    * `prefix` is the start of their keys.
    */

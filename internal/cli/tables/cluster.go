@@ -25,8 +25,8 @@ func Lanes(w io.Writer, list client.LaneList) error {
 			if b := l.Blocking; b != nil {
 				blocking = fmt.Sprintf("nonce %d for %s (%s)", b.Nonce, time.Duration(b.ForMS)*time.Millisecond, b.Key)
 			}
-			t.row(l.ChainID, l.Signer, l.Holder, l.Epoch, l.Mode, l.Health, l.NextNonce,
-				l.NextNonce-min(l.MinedNonce, l.NextNonce), coins(l.Balance), lasts(l.LastsMS), ceilings(l.Settings), blocking)
+			t.row(l.ChainID, l.Signer, l.Holder, l.Epoch, l.Mode, l.Health, unless(l.Unstarted, l.NextNonce),
+				l.NextNonce-min(l.MinedNonce, l.NextNonce), unless(l.Balance == "", coins(l.Balance)), lasts(l.LastsMS), ceilings(l.Settings), blocking)
 			causes.add(fmt.Sprintf("%d/%s", l.ChainID, l.Signer), withHalt(l.Diagnosis, l.Halt, l.Version), l.Changed)
 		}
 		causes.print(t)
@@ -51,6 +51,13 @@ func ceilings(s client.Settings) string {
 		return ""
 	}
 	return fmt.Sprintf("call %s, no-op %s", gwei(s.FeeCeiling), gwei(s.NoopFeeCeiling))
+}
+
+func unless(unread bool, figure any) string {
+	if unread {
+		return "unknown"
+	}
+	return text(figure)
 }
 
 func coins(wei client.Amount) string { return order.Coins(cmp.Or(wei, "0").Big()) }
@@ -122,7 +129,7 @@ func (t table) chains(chains []client.Chain, faults []client.Warning) {
 		if health == client.Healthy && slices.ContainsFunc(faults, func(w client.Warning) bool { return w.ChainID == c.ChainID }) {
 			health = client.Degraded
 		}
-		t.row(c.ChainID, cmp.Or(strings.Join(c.ShardModes, "/"), string(c.Mode)), health, c.HeadBlock, c.FinalBlock, c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
+		t.row(c.ChainID, cmp.Or(strings.Join(c.ShardModes, "/"), string(c.Mode)), health, unless(c.Unread, c.HeadBlock), unless(c.Unread, c.FinalBlock), c.Queued, ceilings(c.Settings), strings.Join(c.Followers, ", "))
 	}
 	if watched := slices.DeleteFunc(slices.Clone(chains), func(c client.Chain) bool { return c.TriggerAgeMS == 0 }); len(watched) > 0 {
 		t.row()
@@ -136,7 +143,8 @@ func (t table) chains(chains []client.Chain, faults []client.Warning) {
 	t.row("CHAIN", "URGENT", "NORMAL", "LOW", "DRAINS IN", "BASE FEE", "OURS", "TIP", "CEILING", "SPENT")
 	for _, c := range chains {
 		q, f := c.Queue, c.Fees
-		t.row(c.ChainID, q.Urgent, q.Normal, q.Low, drain(q), gwei(f.BaseFee), gwei(f.OwnFee), gwei(f.Tip), gwei(f.Ceiling), coins(f.Spent)+" coins")
+		fee := func(wei client.Amount) string { return unless(wei == "", gwei(wei)) }
+		t.row(c.ChainID, q.Urgent, q.Normal, q.Low, drain(q), fee(f.BaseFee), fee(f.OwnFee), fee(f.Tip), gwei(f.Ceiling), coins(f.Spent)+" coins")
 	}
 	if slices.ContainsFunc(chains, func(c client.Chain) bool { return slices.Contains(c.ShardModes, "unknown") }) {
 		t.row("Queues and spending are only those of the shards that answer.")
@@ -180,7 +188,7 @@ func drain(q client.Queue) string {
 	var parts []string
 	if q.DrainMS > 0 {
 		parts = append(parts, (time.Duration(q.DrainMS) * time.Millisecond).Round(100*time.Millisecond).String())
-	} else if q.Urgent+q.Normal+q.Low > q.PricedOut+q.Forbidden {
+	} else if q.Urgent+q.Normal+q.Low > q.PricedOut+q.Forbidden+q.Suspended {
 		parts = append(parts, "unknown")
 	}
 	if q.PricedOut > 0 {
@@ -188,6 +196,9 @@ func drain(q client.Queue) string {
 	}
 	if q.Forbidden > 0 {
 		parts = append(parts, fmt.Sprintf("%d forbidden", q.Forbidden))
+	}
+	if q.Suspended > 0 {
+		parts = append(parts, fmt.Sprintf("%d suspended", q.Suspended))
 	}
 	return strings.Join(parts, ", ")
 }

@@ -42,7 +42,7 @@ func (t table) funds(chains []client.Chain, all []client.Funds) {
 
 func balance(f client.Funds) string {
 	if f.LastsMS == 0 {
-		return coins(f.Balance)
+		return unless(f.Balance == "", coins(f.Balance))
 	}
 	return fmt.Sprintf("%s (%s)", coins(f.Balance), lasts(f.LastsMS))
 }

@@ -128,11 +128,7 @@ func Order(w io.Writer, o *client.Order) error {
 			t.field("gas paid", fmt.Sprintf("%s wei for %d gas", paidByCurrentTry(o), o.GasUsed))
 		}
 		t.logs(o)
-		t.row()
-		t.header("ATTEMPT SIGNED EPOCH CHECKED GAS FEE_CAP TIP TRANSACTION")
-		for _, a := range o.Attempts {
-			t.row(a.Kind, a.At, a.Epoch, a.CheckedBlock, a.GasLimit, a.MaxFeePerGas, a.MaxPriorityFeePerGas, a.TxHash)
-		}
+		t.attempts(o.Attempts)
 	})
 }
 

@@ -15,6 +15,7 @@ func TestStrangersTextStaysText(t *testing.T) {
 	err := errors.Join(
 		Order(&out, o), Orders(&out, []*client.Order{o}), Journal(&out, []*client.Order{o}), Event(&out, &client.Event{Key: nasty}),
 		Submitted(&out, []client.Result{{Key: nasty, Problem: client.NewProblem(client.CodePolicy, nasty)}}),
+		Carrier(&out, &client.Carrier{RevertReason: nasty, Riders: []client.Rider{{Member: client.Member{Key: nasty}}}}), Rehearsal(&out, []*client.Order{o}),
 		Lane(&out, &client.Lane{Diagnosis: client.Diagnosis{Detail: nasty}, Blocking: &client.Blocking{Key: nasty}}),
 	)
 	if got := out.String(); err != nil || strings.ContainsAny(got, "\x1b\t\u202e\ufffd") || strings.Contains(got, "\nforged") || !strings.Contains(got, `\x1b[2J\nforged`) {
@@ -28,6 +29,15 @@ func TestLanesExplainEachCauseOnce(t *testing.T) {
 	err := Lanes(&out, client.LaneList{Lanes: []client.Lane{unfunded, {Diagnosis: client.Diagnosis{Health: client.Healthy}}, unfunded}})
 	if got := out.String(); err != nil || strings.Count(got, "Fund it.") != 1 || strings.Count(got, "0.0015") != 2 || strings.Count(got, "healthy") != 1 {
 		t.Errorf("got %s, %v", got, err)
+	}
+}
+
+// Bug 519.
+func TestAFigureThatWasNeverReadIsUnknown(t *testing.T) {
+	var lane, chain strings.Builder
+	err := errors.Join(Lane(&lane, &client.Lane{Unstarted: true, LastsMS: 1000}), Chain(&chain, &client.Chain{Unread: true}))
+	if err != nil || strings.Count(lane.String(), "unknown") != 2 || strings.Count(chain.String(), "unknown") != 5 {
+		t.Errorf("got %s%s, %v", &lane, &chain, err)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
@@ -67,17 +69,76 @@ func (s *server) sendFirstMember(x *exchange, carrier *order.Order) *client.Prob
 	if len(members) == 0 {
 		return x.confined("hash")
 	}
-	key := members[0].Key
-	reply, refusal := s.await(x, s.Store.Owner(key), wire.Get{Key: key})
+	first, refusal := s.readMember(x, members[0].Key)
 	if refusal != nil {
 		return refusal
 	}
-	if len(reply.Orders) == 0 {
-		return problem(client.CodeUnavailable, "the store has gone back in time during this lookup")
-	}
-	first := x.withoutOthersKeys(reply.Orders[0].Order())
+	first = x.withoutOthersKeys(first)
 	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendField(appendOrder(b, first), "members", members) })
 	return nil
+}
+
+// ridersAtOnce is how many of a carrier's members are read at a time.
+const ridersAtOnce = 16
+
+func (s *server) carrier(x *exchange) *client.Problem {
+	found, refusal := s.findByHash(x, x.request.PathValue("hash"))
+	if refusal != nil {
+		return refusal
+	} else if !found.IsCarrier() {
+		return problem(client.CodeNotFound, "the journal has no carrier with this hash; it is an attempt of the order %q", found.Spec.Key)
+	}
+	members := membersOf(found)
+	riders := make([]client.Rider, len(members))
+	var reads errgroup.Group
+	reads.SetLimit(ridersAtOnce)
+	for i, member := range members {
+		reads.Go(func() error {
+			saved, refusal := s.readMember(x, member.Key)
+			if refusal != nil {
+				return refusal
+			}
+			riders[i] = riderOf(member, saved, found)
+			return nil
+		})
+	}
+	if refusal, failed := errors.AsType[*client.Problem](reads.Wait()); failed {
+		return refusal
+	}
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte {
+		o := object(b)
+		o.open()
+		o.number("chain_id", found.Spec.ChainID)
+		o.hex("guard", found.Manifest.Guard[:])
+		o.text("state", found.State.String())
+		o.slot(found, found.Slot())
+		o.attempts(found.Attempts)
+		o.close()
+		return appendField(o, "riders", riders)
+	})
+	return nil
+}
+
+func riderOf(member client.Member, saved, carrier *order.Order) client.Rider {
+	rider := client.Rider{Member: member, State: client.State(saved.State.String())}
+	if in := saved.InSlot(carrier.Slot()).Inclusion; in.Ours() && carrier.Inclusion != nil && in.Hash == carrier.Inclusion.Hash {
+		rider.Outcome, rider.GasUsed, rider.FeePaid = in.Outcome.String(), in.GasUsed, client.Amount(in.Fee.Dec())
+		if in.Outcome == order.Skipped && in.Record != nil {
+			rider.SkipReason = skipReasons[in.Record.Outcome]
+		}
+	}
+	return rider
+}
+
+func (s *server) readMember(x *exchange, key string) (*order.Order, *client.Problem) {
+	reply, refusal := s.await(x, s.Store.Owner(key), wire.Get{Key: key})
+	if refusal != nil {
+		return nil, refusal
+	}
+	if len(reply.Orders) == 0 {
+		return nil, problem(client.CodeUnavailable, "the store has gone back in time during this lookup")
+	}
+	return reply.Orders[0].Order(), nil
 }
 
 // ownLogs returns those of a receipt's logs that an order's own call emitted.

@@ -132,6 +132,39 @@ func TestACarriersHashFindsTheFirstMemberThatATokenMayRead(t *testing.T) {
 	}
 }
 
+// Bug 519.
+func TestACarrierShowsItsOwnFeeAndWhatItDidForEachMember(t *testing.T) {
+	r := newRig(t, 1, func(r *rig) {
+		r.deps.FindTx = func(context.Context, common.Hash) (order.Slot, error) { return order.Slot{}, chain.ErrNotFound }
+	})
+	mined := func(outcome order.Outcome, hash byte, fee uint64) *order.Inclusion {
+		return &order.Inclusion{Outcome: outcome, Hash: common.Hash{hash}, GasUsed: fee, Fee: *uint256.NewInt(fee), Record: &order.Record{Outcome: contracts.TimePassed}}
+	}
+	carrier, ran, skipped, lapsed := signedOrder(7), signedOrder(7), signedOrder(8), signedOrder(9)
+	carrier.Spec.Key, carrier.Manifest = order.CarrierKey(common.Hash{1}), &order.Manifest{Members: []order.Member{{Key: "ran"}, {Key: "skipped"}, {Key: "lapsed"}}}
+	carrier.State, carrier.Inclusion, ran.Inclusion = order.Confirmed, mined(order.CallSucceeded, 1, 100), mined(order.CallSucceeded, 1, 60)
+	skipped.Tries, lapsed.Tries = []order.Try{{Slot: carrier.Slot(), Inclusion: *mined(order.Skipped, 1, 30)}}, []order.Try{{Slot: carrier.Slot()}}
+	lapsed.State, lapsed.Inclusion = order.Confirmed, mined(order.CallSucceeded, 2, 70)
+	r.play(func(_ int, request *wire.Request) *wire.Reply {
+		found := carrier
+		if request.Get != nil {
+			found = map[string]*order.Order{"ran": ran, "skipped": skipped, "lapsed": lapsed}[request.Get.Key]
+		}
+		return &wire.Reply{Orders: []order.Redacted{order.Redact(found)}}
+	})
+	line := "GET /v1/carriers/" + common.Hash{1}.Hex()
+	shown := as[client.Carrier](t, r.expect(line, "", http.StatusOK, ""))
+	if shown.FeePaid != "100" || shown.Outcome != "succeeded" || shown.Nonce != 7 || len(shown.Attempts) == 0 || !slices.Equal(shown.Riders, []client.Rider{
+		{Member: client.Member{Key: "ran"}, State: client.Sent, Outcome: "succeeded", GasUsed: 60, FeePaid: "60"},
+		{Member: client.Member{Key: "skipped"}, State: client.Sent, Outcome: "skipped", SkipReason: "time_passed", GasUsed: 30, FeePaid: "30"},
+		{Member: client.Member{Key: "lapsed"}, State: client.Confirmed},
+	}) {
+		t.Errorf("it shows as %+v", shown)
+	}
+	r.always(wire.Reply{Orders: []order.Redacted{order.Redact(ran)}})
+	r.expect(line, "", http.StatusNotFound, client.CodeNotFound)
+}
+
 func TestFeesThatNoListedTryPaidAreShown(t *testing.T) {
 	saved := signedOrder(7)
 	saved.Inclusion = &order.Inclusion{Outcome: order.CallSucceeded, Hash: common.Hash{1}, Fee: *uint256.NewInt(100), Unshared: uint256.NewInt(3)}

@@ -40,7 +40,10 @@ func laneOf(shard int, view *wire.LaneView) client.Lane {
 		Settings: settingsOf(l.Mode, l.Ceilings, version{&l.SettingsVersion}), Changed: changeOf(l.Changed), Halt: l.Halt,
 		Diagnosis:  diagnose(view.Health, cmp.Or(view.Detail, l.Halt)),
 		FirstNonce: uint64(l.First), FinalNonce: uint64(l.Final), MinedNonce: uint64(l.Mined), NextNonce: uint64(l.Next), UsedNonce: uint64(view.UsedNonce),
-		Balance: client.Amount(l.Balance.Dec()), LastsMS: view.Lasts.Milliseconds(),
+		Unstarted: !l.Started, LastsMS: view.Lasts.Milliseconds(),
+	}
+	if view.HasBalance() {
+		lane.Balance = client.Amount(l.Balance.Dec())
 	}
 	if t := view.Treasury; t != nil {
 		lane.Treasury = &client.Treasury{Paid: client.Amount(t.Paid.Dec()), DailyCap: client.Amount(t.DailyCap.Dec())}

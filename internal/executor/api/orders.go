@@ -181,17 +181,26 @@ func (s *server) transaction(x *exchange) *client.Problem {
 	return s.sendByHash(x, x.request.PathValue("hash"))
 }
 
-func (s *server) sendByHash(x *exchange, text string) *client.Problem {
+// findByHash returns an order or a carrier, or why it cannot.
+func (s *server) findByHash(x *exchange, text string) (*order.Order, *client.Problem) {
 	var hash common.Hash
 	if !parseFixed(hash[:], []byte(text)) {
-		return fieldProblem(client.CodeInvalidField, "hash", "must be 0x and 64 hex digits")
+		return nil, fieldProblem(client.CodeInvalidField, "hash", "must be 0x and 64 hex digits")
 	}
 	found, unseen := s.findOnChain(x, hash)
 	if found == nil {
 		var unsure *client.Problem
 		if found, unsure = s.findInStore(x, hash); found == nil {
-			return cmp.Or(unsure, unseen)
+			return nil, cmp.Or(unsure, unseen)
 		}
+	}
+	return found, nil
+}
+
+func (s *server) sendByHash(x *exchange, text string) *client.Problem {
+	found, refusal := s.findByHash(x, text)
+	if refusal != nil {
+		return refusal
 	}
 	if found.IsCarrier() {
 		return s.sendFirstMember(x, found)

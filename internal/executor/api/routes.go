@@ -37,6 +37,7 @@ func (s *server) routes() []route {
 		{"GET /v1/orders/{key}", s.get, tokens.Read, nil, 0, []string{"wait", "timeout", "include"}},
 		{"GET /v1/orders", s.list, tokens.Read, &l.pages, 0, []string{"prefix", "state", "reason", "after", "limit"}},
 		{"GET /v1/transactions/{hash}", s.transaction, tokens.Read, &l.pages, 0, nil},
+		{"GET /v1/carriers/{hash}", s.carrier, tokens.Read, &l.pages, 0, nil},
 		{"GET /v1/events", s.events, tokens.Read, &l.streams, 0, []string{"cursor", "prefix"}},
 		{"GET /v1/lanes/{chain_id}/{signer}/journal", s.journal, tokens.Read, &l.pages, 0, []string{"from", "limit"}},
 		{"GET /v1/lanes", s.lanes, tokens.Read, &l.admin, 0, []string{"partial"}},

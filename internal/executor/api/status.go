@@ -42,7 +42,7 @@ func awaitOverviews(ctx context.Context, shards []*storeclient.Shard) ([]*wire.O
 func (s *server) status(x *exchange) *client.Problem {
 	cluster := s.Node.Current()
 	overviews, refusals := overviewsOf(x.request.Context(), s.Store.Shards)
-	status := client.Status{Cluster: cluster.ID, Node: s.Node.Name, Now: time.Now().UTC()}
+	status := client.Status{Cluster: cluster.ID, Node: s.Node.Name, Now: time.Now().UTC(), Scope: x.token.Scope.String()}
 	var executors, signers roster
 	for _, executor := range cluster.Executors {
 		if !executor.Pool { // A member that has gone is not missed.
@@ -210,21 +210,23 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 		merged.Queued += view.Queued
 		addQueue(&merged.Queue, &view.Queue)
 		spent.Add(&spent, &chain.Spent)
-		if chain.Cursor.Number >= newest {
+		merged.Unread = merged.Unread || chain.Cursor == order.BlockRef{}
+		if chain.Cursor.Number >= newest && view.Queue.HasFees() {
 			market, newest = view.Queue, chain.Cursor.Number
 		}
 	}
 	merged.Blocked = blockedOf(blocked)
-	merged.Queue.DrainMS = views.timeToDrain(overviews).Milliseconds()
+	merged.Queue.DrainMS = views.timeToDrain().Milliseconds()
 	mode, set := views.limits()
 	ceilings := set
 	if configured := s.Node.Current().Chain(id); configured != nil {
 		ceilings = configured.Policy.Ceilings.Lower(ceilings)
 	}
-	merged.Fees = client.Fees{
-		BaseFee: amountOf(market.BaseFee), OwnFee: amountOf(market.OwnFee), Tip: amountOf(market.Tip),
-		Ceiling: amountOf(ceilings.Call), Spent: client.Amount(spent.Dec()),
+	merged.Fees = client.Fees{Ceiling: amountOf(ceilings.Call), Spent: client.Amount(spent.Dec())}
+	if fees := &merged.Fees; market.HasFees() {
+		fees.BaseFee, fees.OwnFee, fees.Tip = amountOf(market.BaseFee), amountOf(market.OwnFee), amountOf(market.Tip)
 	}
+	merged.Unread = merged.Unread || health == ""
 	merged.Settings, merged.Changed = settingsOf(mode, set, versions), changeOf(changed)
 	merged.Halt = strings.Join(halts, "; ")
 	merged.ShardModes, merged.Diagnosis = views.modes(), views.diagnose(cmp.Or(health, wire.NoHolder), merged.Halt)
@@ -237,6 +239,7 @@ func addQueue(total *client.Queue, view *wire.QueueView) {
 	total.Low += view.Orders[order.Low]
 	total.Forbidden += view.Forbidden
 	total.PricedOut += view.PricedOut
+	total.Suspended += view.Suspended
 }
 
 func historyOf(overviews []*wire.Overview) []client.Second {

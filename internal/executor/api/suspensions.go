@@ -9,6 +9,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -26,7 +27,15 @@ func (s *server) suspend(x *exchange) *client.Problem {
 	if refusal != nil {
 		return refusal
 	}
-	asked := &order.Suspension{Name: input.Name, ChainID: input.ChainID, Contract: *cmp.Or(input.Contract, &common.Address{}), Selector: input.Selector, Prefix: input.Prefix}
+	asked := &order.Suspension{Name: input.Name, ChainID: input.ChainID, Contract: *cmp.Or(input.Contract, &common.Address{}), Prefix: input.Prefix}
+	if input.Function != "" {
+		var function config.Selector
+		if err := function.UnmarshalText([]byte(input.Function)); err != nil {
+			return fieldProblem(client.CodeInvalidField, "function", "%v", err)
+		} else if !function.Any {
+			asked.Selector = function.Bytes[:]
+		}
+	}
 	switch err := asked.Fault(); {
 	case err != nil:
 		return problem(client.CodeInvalidField, "%v", err)
@@ -77,7 +86,7 @@ func unlisted(allowed []policy.Allow, s *order.Suspension) (field, fault string)
 	}
 	switch {
 	case len(s.Selector) > 0 && !slices.ContainsFunc(allowed, func(a policy.Allow) bool { return slices.Contains(a.Selectors, [order.MinStem]byte(s.Selector)) }):
-		return "selector", fmt.Sprintf("%#x is not named in the allow list", s.Selector)
+		return "function", fmt.Sprintf("%#x is not named in the allow list", s.Selector)
 	case s.Prefix != "":
 		return "prefix", "is matched exactly, with no wildcards"
 	}

@@ -14,11 +14,12 @@ import (
 // Bug 687.
 func TestASuspensionThatNothingBearsOutIsRefused(t *testing.T) {
 	const open, stranger = `"contract":"` + contract + `"`, `"contract":"0x00000000000000000000000000000000000000aa"`
-	const listed, unnamed = `"selector":"0x01020304"`, `"selector":"0x04030201"`
+	const listed, unnamed = `"function":"0x01020304"`, `"function":"0x04030201"`
 	// The second shard may have an order that it covers, have it already, or not answer.
 	for _, c := range []struct{ fields, second, refusedField string }{
 		{fields: open}, {fields: listed}, {fields: `"ahead":true,` + stranger}, {fields: `"ahead":false`},
-		{stranger, "", "contract"}, {unnamed, "", "selector"}, {open + "," + listed, "", "selector"}, {listed + `,"prefix":"liq-*"`, "", "prefix"},
+		{stranger, "", "contract"}, {unnamed, "", "function"}, {open + "," + listed, "", "function"}, {listed + `,"prefix":"liq-*"`, "", "prefix"},
+		{`"function":"liquidate(address who)"`, "order", "function"}, {`"function":" liquidate( address )"`, "order", ""},
 		{stranger, "order", ""}, {unnamed, "set", ""}, {unnamed, "silent", ""},
 	} {
 		r := newRig(t, 2, func(r *rig) {

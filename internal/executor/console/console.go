@@ -1,6 +1,7 @@
-// Package console serves the operators' read-only web page from files embedded in the binary.
+// Package console serves the operators' web page from files embedded in the binary.
 //
 // The files hold no cluster data, so they need no token: the page asks for one and sends it to the API itself.
+// No cookie is used and no frame is allowed, so another site cannot act in an operator's name.
 // The page loads nothing from another origin and cannot turn a string into markup, because order keys and revert
 // reasons are written by strangers.
 package console

@@ -235,6 +235,17 @@ func TestTheTimeToDrainCountsAQuotaAndAWarningNamesIt(t *testing.T) {
 		}), "the warnings are %v", w.leader().running.leader.Warnings())
 		w.run(12 * time.Second)
 		promised, at := drain(), w.now
+		// Bug 519.
+		queue, signed := w.leader().running.leader.Overview().Chains[0].Queue, 0
+		for _, count := range queue.Signed {
+			signed += count
+		}
+		byPace := time.Duration(queue.Orders[order.Normal]*len(queue.Signed)/signed) * time.Second
+		require(byPace > promised*3/4 && byPace < promised*4/3, "it promises %s, and has lately signed %v", promised, queue.Signed)
+		var last *wire.Place
+		w.ask(wire.Request{Get: &wire.Get{Key: specs[len(specs)-1].Key}}, func(reply *wire.Reply) bool { last = reply.Place; return true })
+		w.await("its place", func() bool { return last != nil })
+		require(last.WaitingFor == wire.ForCheck, "behind a quota, an order waits for %s", last.WaitingFor)
 		for w.signed(specs) < len(specs) && w.now-at < 3*time.Minute {
 			w.run(time.Second)
 		}

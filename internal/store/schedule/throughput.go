@@ -17,8 +17,9 @@ const (
 	// findingTime is how long a backlog may take to find the endpoints' quotas. What is measured until then is soon forgotten.
 	findingTime = 6 * time.Second
 	// learningTime is when that has faded enough for a time to be promised.
-	learningTime = findingTime + 3*shortestSample/2
-	steadyMemory = 20 * time.Second
+	learningTime  = findingTime + 3*shortestSample/2
+	steadyMemory  = 20 * time.Second
+	signedSeconds = 15
 	// longestDry is how long orders may wait with none signed before no time is promised.
 	longestDry = 3 * time.Second
 	// A queue is backed up once it has waited backedUpAfter for checks and signatures, and would take backedUpFor to drain.
@@ -34,6 +35,8 @@ type throughput struct {
 	waited, dry time.Duration
 	// age counts all time, and busy that in which orders waited for lanes or were with them.
 	age, busy time.Duration
+	// signed counts the orders of this second, and of those before. It outlasts an empty queue, since other shards then take over that pace.
+	signed [signedSeconds + 1]int
 }
 
 // signing is how many orders took how many seconds of waiting for lanes. Both fade.
@@ -47,6 +50,7 @@ func (s *signing) pass(elapsed, waited, memory time.Duration) {
 // note counts an order that has been signed.
 func (f *throughput) note() {
 	f.recent.orders, f.steady.orders, f.dry = f.recent.orders+1, f.steady.orders+1, 0
+	f.signed[0]++
 }
 
 func (f *throughput) memory() time.Duration {
@@ -56,8 +60,12 @@ func (f *throughput) memory() time.Duration {
 func (c *Chain) sampleThroughput(now time.Duration) {
 	f := &c.throughput
 	elapsed := min(now-f.sampledAt, shortestSample)
+	if passed := min(int(now/time.Second-f.sampledAt/time.Second), len(f.signed)); passed > 0 {
+		copy(f.signed[passed:], f.signed[:])
+		clear(f.signed[:passed])
+	}
 	if c.ready()+c.out+c.quarantine.count == 0 {
-		*f = throughput{sampledAt: now}
+		*f = throughput{sampledAt: now, signed: f.signed}
 		return
 	}
 	var waited time.Duration

@@ -66,8 +66,11 @@ func (s *Scheduler) Place(id order.ID) *wire.Place {
 	}
 	switch {
 	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.working() && !ln.bars(t) }):
-		eta, known := c.throughput.promise(place.Ahead, c.timeBehind(t.priority(), ofItsPriority))
-		place.WaitingFor, place.ETA, place.Untimed = wire.ForRoom, eta, !known || t.naps > 0
+		byGas := c.timeBehind(t.priority(), ofItsPriority)
+		eta, known := c.throughput.promise(place.Ahead, byGas)
+		if place.WaitingFor, place.ETA, place.Untimed = wire.ForRoom, eta, !known || t.naps > 0; eta > byGas {
+			place.WaitingFor = wire.ForCheck
+		}
 	case slices.ContainsFunc(c.lanes, func(ln *Lane) bool { return ln.Health == wire.FeesTooHigh }):
 		place.WaitingFor = wire.ForFees
 	}
@@ -110,7 +113,8 @@ func (c *Chain) timeToDrain() time.Duration {
 // View describes the queue and its market.
 func (c *Chain) View() wire.QueueView {
 	m := &c.market
-	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees]}
+	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees], Suspended: c.sleeping[wire.ForSuspension]}
+	view.Signed, view.Backlog = slices.Clone(c.throughput.signed[1:]), c.throughput.waited
 	for _, p := range serviceOrder {
 		view.Orders[p] = c.lines[p].tickets
 	}

@@ -27,7 +27,7 @@ var (
 		client.PreviewInput{}, client.RemoveInput{}, client.SuspendInput{}, client.LiftInput{},
 	}
 	replies = []any{
-		client.BatchReply{}, client.OrderPage{}, client.Position{}, client.CancelSummary{}, client.Event{}, client.JournalPage{},
+		client.BatchReply{}, client.OrderPage{}, client.Position{}, client.CancelSummary{}, client.Event{}, client.JournalPage{}, client.Carrier{},
 		client.LaneList{}, client.Status{}, client.Recovery{}, client.OutsidePage{}, client.Resolutions{},
 		client.WatchList{}, client.SubjectPage{}, client.SubjectRuns{}, client.Preview{}, client.SuspensionList{},
 	}

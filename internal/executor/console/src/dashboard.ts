@@ -1,9 +1,13 @@
 // Draws the cluster: problems, counts, charts, nodes, chains and lanes.
-import type { Chain, Diagnosis, Endpoint, Lane, Node, Operated, Status, Watch } from "./api.ts";
+
+import { modeButtons } from "./actions.ts";
+import type { Chain, Diagnosis, Endpoint, Lane, Node, Operated, Status } from "./api.ts";
 import { chart, type Series } from "./chart.ts";
-import { byId, type Child, type Column, chip, code, facts, h, orderLink, show, table } from "./dom.ts";
+import { byId, type Child, type Column, chip, code, facts, h, note, orderLink, show, table, unknown } from "./dom.ts";
 import { coins, count, duration, gwei, instant, plural } from "./format.ts";
+import { drawHeld } from "./held.ts";
 import { bySeverity, faults, problems, toneOf, words } from "./problems.ts";
+import { drawWatches } from "./watches.ts";
 
 /** Below this, a healthy lane's first unmined nonce is only waiting for the next block. */
 const blockingAfterMs = 4000;
@@ -23,26 +27,31 @@ const wait: Series[] = [
 
 const health = ({ health }: Diagnosis) => chip(toneOf(health), words(health));
 
-const note = (text: string | false | undefined) => text && h("div", { class: "muted" }, text);
 const mode = ({ mode, changed, halt }: Operated) => [
   mode,
   note(!halt && changed?.modeBy && `set by ${changed.modeBy}, ${instant(changed.modeAt)}`),
 ];
 
-const unknown = () => h("span", { class: "muted" }, "unknown");
+const ifRead = (wei: bigint | undefined, format: (wei: bigint) => string) =>
+  wei === undefined ? unknown() : format(wei);
 
 const chainColumns: Column<Chain>[] = [
   ["Chain", (chain) => String(chain.chainId)],
-  ["Health", (chain) => [health(chain), chain.detail && h("div", { class: "muted" }, chain.detail)], "prose"],
-  ["Mode", (chain) => chain.shardModes?.map((one, shard) => h("div", {}, `shard ${shard}: ${one}`)) ?? mode(chain)],
-  ["Head", (chain) => count(chain.headBlock), "number"],
-  ["Final", (chain) => count(chain.finalBlock), "number"],
+  ["Health", (chain) => [health(chain), chain.detail && h("div", { class: "muted" }, chain.detail)], "wraps"],
+  [
+    "Mode",
+    (chain) => chain.shardModes?.map((one, shard) => h("div", {}, `shard ${shard}: ${one}`)) ?? mode(chain),
+    "wraps",
+  ],
+  ["Head", (chain) => (chain.unread ? unknown() : count(chain.headBlock)), "number"],
+  ["Final", (chain) => (chain.unread ? unknown() : count(chain.finalBlock)), "number"],
   ["Trigger age", (chain) => (chain.triggerAgeMs ? duration(chain.triggerAgeMs) : ""), "number"],
 ];
 
 const queued = (n: number) => (n > 0 ? count(n) : h("span", { class: "muted" }, "0"));
 
 function ourShare({ fees: { baseFee, ownFee } }: Chain): Child[] {
+  if (ownFee === undefined) return [unknown()];
   const percent = Math.round((100 * Number(ownFee)) / Number(baseFee));
   return [gwei(ownFee), percent > 0 && h("span", { class: "muted" }, ` ${percent}%`)];
 }
@@ -54,16 +63,17 @@ const queueColumns: Column<Chain>[] = [
   ["Low", ({ queue }) => queued(queue.low), "number"],
   [
     "Drains in",
-    ({ queue: { urgent, normal, low, drainMs, pricedOut, forbidden } }) => [
-      drainMs > 0 ? duration(drainMs) : urgent + normal + low > pricedOut + forbidden ? unknown() : "–",
+    ({ queue: { urgent, normal, low, drainMs, pricedOut, forbidden, suspended = 0 } }) => [
+      drainMs > 0 ? duration(drainMs) : urgent + normal + low > pricedOut + forbidden + suspended ? unknown() : "–",
       note(pricedOut > 0 && `${count(pricedOut)} wait for lower fees`),
       note(forbidden > 0 && `${count(forbidden)} forbidden`),
+      note(suspended > 0 && `${count(suspended)} suspended`),
     ],
     "number",
   ],
-  ["Base fee, gwei", ({ fees }) => gwei(fees.baseFee), "number"],
+  ["Base fee, gwei", ({ fees }) => ifRead(fees.baseFee, gwei), "number"],
   ["Caused by us", ourShare, "number"],
-  ["Tip, gwei", ({ fees }) => gwei(fees.tip), "number"],
+  ["Tip, gwei", ({ fees }) => ifRead(fees.tip, gwei), "number"],
   ["Ceiling, gwei", ({ fees }) => gwei(fees.ceiling), "number"],
   ["Spent, coins", ({ fees }) => coins(fees.spent), "number"],
 ];
@@ -94,26 +104,6 @@ function drawEndpoints(chains: Chain[]): void {
   show("endpoints", table([...endpointColumns, ...kinds], rows));
 }
 
-function subjects({ subjects, removing }: Watch): Child {
-  if (removing) return chip("muted", "being removed");
-  const tone = (state: string) => (state === "armed" ? "good" : state === "closed" ? "muted" : "warn");
-  const present = Object.entries(subjects).filter(([state, n]) => n > 0 || state === "armed");
-  return h("div", { class: "chips" }, ...present.map(([state, n]) => chip(tone(state), `${count(n)} ${state}`)));
-}
-
-const watchColumns: Column<Watch>[] = [
-  ["Watch", ({ definition }) => definition.name],
-  ["Chain", ({ definition }) => String(definition.chainId)],
-  ["Blocks behind", (watch) => count(watch.lagBlocks), "number"],
-  ["Runs", (watch) => count(watch.runs), "number"],
-  ["Subjects", subjects, "prose"],
-  [
-    "Trouble",
-    ({ trouble, bad }) => [note(trouble), note(bad && `${bad.subject} is ${bad.state}: ${bad.detail}`)],
-    "prose",
-  ],
-];
-
 function blocking({ blocking, health }: Lane): Child[] {
   if (!blocking || (health === "healthy" && blocking.forMs < blockingAfterMs)) return [];
   return [orderLink(blocking.key, `nonce ${blocking.nonce}`), ` for ${duration(blocking.forMs)}`];
@@ -131,9 +121,9 @@ const laneColumns: Column<Lane>[] = [
   ["Signer", (lane) => [code(lane.signer), ...treasury(lane)]],
   ["Holder", (lane) => [lane.holder || "none", h("span", { class: "muted" }, ` epoch ${lane.epoch}`)]],
   ["Mode", mode],
-  ["Balance, coins", (lane) => coins(lane.balance), "number"],
+  ["Balance, coins", (lane) => ifRead(lane.balance, coins), "number"],
   ["Lasts", (lane) => (lane.lastsMs ? duration(lane.lastsMs) : unknown()), "number"],
-  ["Next nonce", (lane) => String(lane.nextNonce), "number"],
+  ["Next nonce", (lane) => (lane.unstarted ? unknown() : String(lane.nextNonce)), "number"],
   ["Unmined", (lane) => count(Math.max(lane.nextNonce - lane.minedNonce, 0)), "number"],
   ["Blocked by", (lane) => [...blocking(lane), lane.detail && h("div", { class: "muted" }, lane.detail)], "prose"],
 ];
@@ -162,7 +152,7 @@ function builds({ shards, signers, executors }: Status): string {
   return versions.map((version) => `version ${version}: ${named(version).join(", ")}`).join("; ");
 }
 
-function drawLanes(lanes: Lane[]): void {
+function drawLanes(lanes: Lane[], admin: boolean): void {
   const terms = words(byId<HTMLInputElement>("filter").value.toLowerCase()).split(/\s+/);
   const rows = lanes.filter((lane) => {
     const fields = words([lane.health, lane.chainId, lane.signer, lane.holder, lane.mode].join(" ").toLowerCase());
@@ -170,7 +160,7 @@ function drawLanes(lanes: Lane[]): void {
   });
   rows.sort((a, b) => bySeverity(toneOf(a.health), toneOf(b.health)));
   show("shown", rows.length === lanes.length ? count(lanes.length) : `${count(rows.length)} of ${count(lanes.length)}`);
-  show("lanes", table(laneColumns, rows));
+  show("lanes", table(admin ? [...laneColumns, ["", modeButtons]] : laneColumns, rows));
 }
 
 /** Returns how many problems it shows. */
@@ -220,12 +210,13 @@ export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: stri
     const warned = chain.health === "healthy" && faults(status).some(({ chainId }) => chainId === chain.chainId);
     return warned ? { ...chain, health: "degraded" } : chain;
   });
-  show("chains", table(chainColumns, chains));
+  const admin = status.scope === "admin";
+  show("chains", table(admin ? [...chainColumns, ["", modeButtons]] : chainColumns, chains));
   show("queues", table(queueColumns, chains));
-  byId("watched").hidden = !status.watches;
-  show("watches", table(watchColumns, status.watches ?? []));
+  drawHeld(status, admin);
+  drawWatches(status.watches ?? []);
   drawEndpoints(chains);
-  drawLanes(lanes);
+  drawLanes(lanes, admin);
   byId("lanes").classList.toggle("stale", lanesProblem !== undefined);
   return found.length;
 }

@@ -43,7 +43,7 @@ function patch(old: ChildNode, next: ChildNode): void {
 }
 
 /** A heading, how to show a row's cell, and the cell's style. */
-export type Column<Row> = [title: string, cell: (row: Row) => Child | Child[], style?: "number" | "prose"];
+export type Column<Row> = [title: string, cell: (row: Row) => Child | Child[], style?: "number" | "prose" | "wraps"];
 
 export function table<Row>(columns: Column<Row>[], rows: Row[]): Element {
   const head = columns.map(([title, , style = ""]) => h("th", { scope: "col", class: style }, title));
@@ -64,5 +64,14 @@ export const facts = (entries: [string, Child][]): Element[] =>
 export type Tone = "good" | "warn" | "bad" | "info" | "muted";
 
 export const chip = (tone: Tone, text: string) => h("span", { class: `chip ${tone}` }, text);
-export const orderLink = (key: string, text: Child) => h("a", { href: `#order=${encodeURIComponent(key)}` }, text);
+export const note = (text: string | false | undefined) => text && h("div", { class: "muted" }, text);
+export const unknown = () => h("span", { class: "muted" }, "unknown");
+export const scroll = (child: Child) => h("div", { class: "scroll" }, child);
+
+/** The address of a panel. It leaves out what is empty. */
+export const fragmentOf = (named: Record<string, string | undefined>) =>
+  `#${Object.entries(named)
+    .flatMap(([name, value]) => (value ? [`${encodeURIComponent(name)}=${encodeURIComponent(value)}`] : []))
+    .join("&")}`;
+export const orderLink = (key: string, text: Child) => h("a", { href: fragmentOf({ order: key }) }, text);
 export const code = (text: string | undefined) => text && h("code", {}, text);

@@ -1,19 +1,17 @@
 // The operators' page: keeps the token, polls the API, and says when what it shows is old.
-import type { Order } from "../../../../clients/typescript/src/types.ts";
-import { ApiError, get, type Lane, type Status } from "./api.ts";
+import { asking } from "./actions.ts";
+import { ApiError, type Lane, type Status } from "./api.ts";
 import { drawDashboard } from "./dashboard.ts";
-import { byId, show } from "./dom.ts";
+import { byId, fragmentOf, show } from "./dom.ts";
 import { clock } from "./format.ts";
-import { drawFound, drawMembers, findOrder } from "./order.ts";
+import { lookup } from "./lookup.ts";
+import { follow, panel } from "./panel.ts";
+import { messageOf, poll, pollMs, read, tokenItem } from "./session.ts";
+import { subjectPanel, subjectsPanel } from "./watches.ts";
 
-const pollMs = 1000;
 const staleAfterMs = 4000;
-const tokenItem = "kestrel-token";
 
-const dialog = byId<HTMLDialogElement>("order");
 const input = (id: string) => byId<HTMLInputElement>(id);
-const read = <T>(path: string) => get<T>(`../v1/${path}`, sessionStorage.getItem(tokenItem) ?? "");
-const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
 
 /** What one token has seen. Replacing it ends its polling. */
 interface View {
@@ -24,15 +22,8 @@ interface View {
   lanesProblem?: string;
 }
 let view: View | undefined;
-/** The order that the dialog follows. Replacing it ends its polling. */
-let lookup: { query: string } | undefined;
-/** The order that the address named, until there is a token to look it up with. */
-let linked: string | null = null;
-
-/** Runs `step` now and a second after each run, until it returns false. A hidden tab asks nothing of the cluster. */
-async function poll(step: () => Promise<boolean>): Promise<void> {
-  while (document.hidden || (await step())) await new Promise((resolve) => setTimeout(resolve, pollMs));
-}
+/** What the address named, until there is a token to look it up with. */
+let linked: Record<string, string> = {};
 
 function drawFreshness(): void {
   const { at, problem } = view ?? {};
@@ -92,53 +83,33 @@ function signIn(pasted: string): void {
 function signOut(why: string): void {
   sessionStorage.removeItem(tokenItem);
   view = undefined;
-  dialog.close();
+  panel.close();
+  asking.close();
   draw();
   show("refusal", why);
   input("token").focus();
 }
 
-function openOrder(query: string): void {
-  const mine = { query };
-  lookup = mine;
-  show("order-problem");
-  show("members");
-  show("history", "Looking…");
-  history.replaceState(null, "", `#order=${encodeURIComponent(query)}`);
-  dialog.showModal();
-  let order: Order | undefined;
-  void poll(async () => {
-    if (lookup !== mine) return false;
-    let error: unknown;
-    try {
-      order = await findOrder(order?.key ?? query, read<Order>);
-    } catch (thrown) {
-      error = thrown;
-    }
-    if (lookup !== mine) return false;
-    show("order-problem", error !== undefined && (order ? "Stale. " : "") + messageOf(error));
-    show("history", ...(order ? drawFound(query, order) : []));
-    if (order?.members) show("members", ...drawMembers(order.members));
-    if (!order) return error instanceof ApiError && error.mayPass;
-    return order.undone === true || (order.state !== "confirmed" && order.state !== "failed");
-  });
-}
-
-/** Takes #token=… and #order=…, and clears them so that the token stays out of bookmarks and screenshots. */
+/** Takes #token=… and what to show, and clears them so that the token stays out of bookmarks and screenshots. */
 function takeFragment(): void {
   // A "+" in a token is not a space. The page's own links never contain one unescaped.
   const fragment = new URLSearchParams(location.hash.slice(1).replaceAll("+", "%2B"));
   history.replaceState(null, "", location.pathname);
   const token = fragment.get("token") ?? (view ? null : sessionStorage.getItem(tokenItem));
   if (token) signIn(token);
-  linked = fragment.get("order");
+  fragment.delete("token");
+  linked = Object.fromEntries(fragment);
+  if (fragment.size === 0) panel.close();
   if (!view) signOut("");
   else if (view.status) openLinked();
 }
 
 function openLinked(): void {
-  if (linked) openOrder(linked);
-  linked = null;
+  const { order, watch, subject, state, after } = linked;
+  if (order || watch) history.replaceState(null, "", fragmentOf(linked));
+  if (order) follow(lookup(order));
+  else if (watch) follow(subject ? () => subjectPanel(watch, subject) : () => subjectsPanel(watch, state, after));
+  linked = {};
 }
 
 function onSubmit(id: string, handle: () => void): void {
@@ -152,15 +123,12 @@ onSubmit("login", () => {
   signIn(input("token").value);
   input("token").value = "";
 });
-onSubmit("lookup", () => openOrder(input("query").value));
+onSubmit("lookup", () => location.assign(fragmentOf({ order: input("query").value })));
+onSubmit("find-subject", () =>
+  location.assign(fragmentOf({ watch: input("watch").value, subject: input("subject").value.trim() })),
+);
 byId("forget").addEventListener("click", () => signOut(""));
-byId("close").addEventListener("click", () => dialog.close());
 byId("filter").addEventListener("input", draw);
-dialog.addEventListener("close", () => {
-  if (dialog.open) return;
-  lookup = undefined;
-  history.replaceState(null, "", location.pathname);
-});
 addEventListener("resize", draw);
 addEventListener("hashchange", takeFragment);
 setInterval(drawFreshness, pollMs);

@@ -1,39 +1,18 @@
-// Finds one order and draws its history.
+// Draws one order and its history.
 import type {
   Attempt,
   Condition,
   EarlierTry,
   Failure,
   Feed,
-  Member,
   Order,
   Place,
   Seat,
+  State,
 } from "../../../../clients/typescript/src/types.ts";
-import { ApiError } from "./api.ts";
-import { type Child, type Column, chip, code, facts, h, orderLink, table } from "./dom.ts";
+import { type Child, type Column, chip, code, facts, h, note, orderLink, table } from "./dom.ts";
 import { count, exact, instant } from "./format.ts";
 import { words } from "./problems.ts";
-
-/** A key can look like a hash or have a space at its edge, so the text as typed is tried first. */
-export async function findOrder(query: string, read: (path: string) => Promise<Order>): Promise<Order> {
-  const keys = [...new Set([query, query.trim()])].filter((key) => !/^\.{0,2}$/.test(key));
-  const paths = keys.map((key) => `orders/${encodeURIComponent(key)}`);
-  const hash = /^(?:0x)?([\da-f]{64})$/i.exec(query.trim())?.[1];
-  if (hash) paths.push(`transactions/0x${hash}`);
-  let why = "";
-  let unanswered: unknown;
-  for (const path of paths) {
-    try {
-      return await read(path);
-    } catch (error) {
-      // During a recovery no key is said to be unknown, and the text may yet be found as a hash.
-      if (!(error instanceof ApiError && [400, 404].includes(error.status))) unanswered ??= error;
-      else if (hash) why = ` As a hash: ${error.message}.`;
-    }
-  }
-  throw unanswered ?? new ApiError(404, `No order has the key “${query.trim()}”.${why}`);
-}
 
 const tones = {
   waiting: "muted",
@@ -45,12 +24,16 @@ const tones = {
 } as const;
 const operators = { eq: "=", ne: "≠", lt: "<", lte: "≤", gt: ">", gte: "≥" };
 
+export const stateChip = (state: State) => chip(tones[state], state);
 const link = (key: string) => orderLink(key, code(key));
-const failure = (f?: Failure) => f && [words(f.reason), f.detail].filter(Boolean).join(": ");
+export const failure = (f?: Failure) => f && [words(f.reason), f.detail].filter(Boolean).join(": ");
 const place = ({ waitingFor, ahead, eta }: Place) =>
   [`waiting for ${waitingFor}`, `${count(ahead)} ahead`, eta && `signed by about ${instant(eta)}`]
     .filter(Boolean)
     .join(", ");
+/** A note that no check has made is of no block. */
+const seen = ({ blockNumber, at }: { blockNumber: bigint; at: Date }) =>
+  `${blockNumber > 0n ? `block ${count(blockNumber)}, ` : ""}${instant(at)}`;
 const feed = (f?: Feed) => f && `“${f.id}” from ${f.source}`;
 const condition = (c: Condition) =>
   h(
@@ -73,6 +56,7 @@ function seat({ place, size }: Seat, txHash?: string): Child {
 const hashOf = (t: EarlierTry) => t.txHash ?? t.attempts.at(-1)?.txHash;
 const tryColumns: Column<EarlierTry>[] = [
   ["Given up", (t) => [failure(t.failure), t.open && h("div", {}, chip("warn", "can still run"))], "prose"],
+  ["Signed", (t) => [instant(t.attempts[0]?.at), note(t.endedAt && `until ${instant(t.endedAt)}`)]],
   ["Revision", (t) => String(t.revision), "number"],
   ["Paid, coins", (t) => exact(t.feePaid ?? 0n, 18), "number"],
   [
@@ -92,7 +76,7 @@ function earlierTries({ tries, omitted }: Order): Child[] {
   return [h("h3", {}, "Earlier tries"), before, h("div", { class: "scroll" }, table(tryColumns, tries))];
 }
 
-function attemptColumns(order: Order): Column<Attempt>[] {
+export function attemptColumns(order: Pick<Order, "blockHash" | "txHash">): Column<Attempt>[] {
   const mined = (attempt: Attempt) => order.blockHash !== undefined && attempt.txHash === order.txHash;
   return [
     [
@@ -103,11 +87,6 @@ function attemptColumns(order: Order): Column<Attempt>[] {
     ["Cap / tip, gwei", (a) => `${exact(a.maxFeePerGas, 9)} / ${exact(a.maxPriorityFeePerGas, 9)}`, "number"],
     ["Transaction", (a) => code(a.txHash), "prose"],
   ];
-}
-
-export function drawMembers(members: Member[]): Child[] {
-  const links = members.map(({ key }) => h("li", {}, link(key)));
-  return [h("h3", {}, "Members of this carrier"), h("ol", {}, ...links), h("h3", {}, "The first member")];
 }
 
 /** Draws what a lookup asked for. A hash that was replaced or given up says nothing of how its order has fared since. */
@@ -149,7 +128,7 @@ function drawOrder(order: Order): Child[] {
   const paidFor = order.tries ? "over all tries" : `for ${count(order.gasUsed ?? 0)} gas`;
   const summary = facts([
     ["Key", code(order.key)],
-    ["State", order.undone ? chip("warn", `${order.state}, but undone`) : chip(tones[order.state], order.state)],
+    ["State", order.undone ? chip("warn", `${order.state}, but undone`) : stateChip(order.state)],
     [
       "Undone",
       order.undone && "Its final block was reorganised away. Its end may change once its nonce is final again.",
@@ -166,10 +145,8 @@ function drawOrder(order: Order): Child[] {
     ["Adopted", order.adoptedBy && h("span", {}, code(order.txHash), ` by ${order.adoptedBy}`)],
     ["Stopping", failure(order.stopping)],
     ["Outcome", [order.outcome, skipReason && words(skipReason), order.revertReason].filter(Boolean).join(": ")],
-    [
-      "Last check",
-      lastCheck && `${failure(lastCheck)} (block ${count(lastCheck.blockNumber)}, ${instant(lastCheck.at)})`,
-    ],
+    ["Last check", lastCheck && `${failure(lastCheck)} (${seen(lastCheck)})`],
+    ["Would have gone", order.wouldHaveGone && seen(order.wouldHaveGone)],
     ["Accepted", instant(order.acceptedAt)],
     ["Not before", instant(order.notBefore)],
     ["Expires", !order.endedAt && instant(order.deadline)],
@@ -192,6 +169,7 @@ function drawOrder(order: Order): Child[] {
     ["Trigger", order.trigger && condition(order.trigger)],
     ["Preconditions", preconditions.length > 0 && h("div", {}, ...preconditions.map(condition))],
     ["Postconditions", postconditions && h("div", {}, ...postconditions.map(condition))],
+    ["Min block", order.minBlock !== undefined && count(order.minBlock)],
     ["Rearm", order.rearm?.toString()],
     ["Once", order.once && "yes"],
     ["Retry reverts", order.retryReverts?.toString()],

@@ -21,13 +21,17 @@ test("a member leads to its carrier, and that to the other members", async (t) =
     .getByRole("link", { name: `member 2 of ${members.length}` })
     .first()
     .click();
-  await sees(page, "#members", second.key);
+  await sees(page, "#members", `${second.key}succeeded`);
+  const { gasUsed = 0n } = await kestrel.carrier(second.txHash ?? "0x");
+  assert(gasUsed > (second.gasUsed ?? 0n));
+  await sees(page, "#history", `coins for ${gasUsed.toLocaleString("en")} gas`);
   assert.deepEqual(
     await page.locator("#members a").allInnerTexts(),
     members.map(({ key }) => key),
   );
   await page.locator("#members a").nth(1).click();
   await sees(page, "#history", `Key${second.key}Stateconfirmed`);
+  assert.equal(await page.evaluate("document.activeElement.id"), "close");
 });
 
 test("a try on a stuck lane shows that it can still run", async (t) => {
@@ -44,7 +48,13 @@ test("a try on a stuck lane shows that it can still run", async (t) => {
   const { blocking } = await kestrel.lane(chain.chain_id, signer);
   for (const query of [attempts[0]?.txHash, blocking?.key]) {
     const byHash = await openPage(t, linkTo(query ?? assert.fail()));
-    await sees(byHash, "#history", new RegExp(`An earlier try ofstuck.*nonce ${nonce} of ${signer}`));
-    assert.doesNotMatch(await byHash.locator("#history").innerText(), /confirmed|succeeded/);
+    await sees(byHash, "#history", new RegExp(`Statesent.*nonce ${nonce} of ${signer}.*original.*stucknot mined yet`));
+    assert.doesNotMatch(await byHash.locator("#history .facts").innerText(), /confirmed|succeeded/);
   }
+
+  // Bug 519: once it is mined, it shows its own fee, and that it did not make the call.
+  await sim(chain, "sim_release", signer);
+  const late = await openPage(t, linkTo(attempts[0]?.txHash ?? assert.fail()));
+  await sees(late, "#history", /Gas paid0\.\d+ coins.*mined/);
+  assert.doesNotMatch(await late.locator("#members").innerText(), /succeeded/);
 });

@@ -120,6 +120,11 @@ test("an open order is in the address, and a lookup that gets no answer is made 
   await sees(page, "#history", key);
   await page.keyboard.press("Escape");
   await page.waitForURL(url);
+  await lookUp(page, key);
+  await sees(page, "#history", key);
+  await page.goBack();
+  await page.locator("#order").waitFor({ state: "hidden" });
+  assert.equal(page.url(), url);
 });
 
 test("during a recovery a hash is still found, and an adopted order shows its transaction", async (t) => {
@@ -147,6 +152,23 @@ test("an order shows its tokens, and links to the one that it waits for", async 
   await sees(page, "#history", /dependency failed/);
   await page.locator("#history a").click();
   await sees(page, "#history", /Key\{p\}<b>entry.*Cancelled by\w/);
+});
+
+test("a figure that was never read is unknown", async (t) => {
+  const page = await open(t);
+  await page.route("**/v1/status", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.chains = [{ ...json.chains[0], unread: true, fees: { ceiling: "1000000000", spent: "0" } }];
+    await route.fulfill({ json });
+  });
+  await page.route("**/v1/lanes?*", async (route) => {
+    const [lane] = (await (await route.fetch()).json()).lanes;
+    await route.fulfill({ json: { lanes: [{ ...lane, unstarted: true, balance: undefined, lasts_ms: undefined }] } });
+  });
+  await sees(page, "#chains", /activeunknownunknown/);
+  await sees(page, "#queues", /unknownunknownunknown10/);
+  await sees(page, "#lanes", /activeunknownunknownunknown/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
 test("with a shard down, counts are not shown as totals", async (t) => {
@@ -196,6 +218,7 @@ test("a paused chain is one problem that says who paused it, and its queue shows
   await lookUp(page, "delayed");
   await sees(page, "#history", /PriorityurgentQueuewaiting for/);
   await until("one problem", async () => (await page.locator(".problem").count()) === 1);
+  assert(await page.locator("#chains").evaluate((e) => e.scrollWidth <= e.clientWidth));
   await setMode("active");
   await sees(page, "#chains", /9002.*active.* by \S+, /);
   await until("its fee", async () => Number(await cells.last().innerText()) > 0);

@@ -1,0 +1,9 @@
+package wire
+
+// HasBalance reports whether a lane's balance is known to have been read. No lane starts before that.
+func (v *LaneView) HasBalance() bool {
+	return v.Lane.Started || v.UsedNonce != 0 || !v.Lane.Balance.IsZero()
+}
+
+// HasFees reports whether the chain's fees have been read.
+func (v *QueueView) HasFees() bool { return v.GasLimit != 0 || v.BaseFee != 0 }
