@@ -84,4 +84,4 @@ One run each of the same build, on a virtual machine of 8 cores, with seed 6101.
 | Roomy, 500,000 stops | 125.7 | 94.3 | The same. **Firing takes 13.4 s,** and a store 3.6 GB. |
 | Roomy, on four shards | **59.9** | 21.7 | **A shard's four lanes, with one carrier each at a time** |
 
-**Six of nine runs with 112,790 stops and more gas had needless elections,** mostly once all had ended.
+**Five of six runs with 112,790 stops and more gas had needless elections,** mostly once all had ended.
