@@ -152,6 +152,7 @@ func (c *backupVerifyCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		reading.EveryCopy = true
 		reading.OnWait = func(series uint64) {
 			fmt.Printf("Waiting for the first base of shard %d's series %d.\n", shard, series)
 		}

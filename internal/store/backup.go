@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/store/backup"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 	"github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -59,6 +60,10 @@ func (s *store) Standing() backup.Standing {
 
 func (s *store) Committed(from uint64, maxBytes int) ([]replica.Entry, error) {
 	return s.replica.Committed(from, maxBytes)
+}
+
+func (s *store) View(dir string, use func(ledger.Disk) error) error {
+	return diskLog{s.node.Log}.view(dir, use)
 }
 
 // withoutBackup warns of a cluster that has no target, unless it is a rehearsal whose stores are all on loopback.

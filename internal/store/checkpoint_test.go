@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/store/backup"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
 func TestAStoreThatHasAppliedNothingSinceItsStartGivesASoundSnapshot(t *testing.T) {
@@ -66,4 +67,16 @@ func TestADataDirectoryServesOneProcess(t *testing.T) {
 		}
 	}
 	must.Get(s.Checkpoint(filepath.Join(t.TempDir(), "snapshot")))
+}
+
+func TestAStateIsRebuiltWholeFromItsRows(t *testing.T) {
+	dir, _ := snapshot(t, "a", "b")
+	r := newRebuilder(newNode(t.TempDir()))
+	must.Do(t, r.Rows(func(func(key, value []byte) bool) {})) // As of a base that turns out to be damaged.
+	must.Do(t, diskLog{r.node.Log}.view(dir, func(view ledger.Disk) error {
+		return r.Rows(func(yield func(key, value []byte) bool) {
+			ledger.Rows(view)(func(row ledger.Row) bool { return yield(row.Key, row.Value) })
+		})
+	}))
+	expectSnapshot(t, openIn(t, r.node.DataDir))
 }

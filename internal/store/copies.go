@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
 // copyTo makes a copy of the state, for a snapshot or a backup. Pebble copies as much of its manifest as this process has written to, which
@@ -23,13 +25,21 @@ func (d *disk) copyTo(dir string) error {
 
 // opens returns why a copy of a state cannot be opened, or nil. The error wraps none, since the fault is the copy's and not the disk's.
 func (l diskLog) opens(dir string) error {
+	return l.view(dir, func(ledger.Disk) error { return nil })
+}
+
+// viewCacheBytes is small, since a copy is read once from end to end.
+const viewCacheBytes = 8 << 20
+
+// view gives use a copy of a state, and leaves that as it was.
+func (l diskLog) view(dir string, use func(ledger.Disk) error) error {
 	options := PebbleOptions(l.Logger)
-	options.ReadOnly = true
+	options.ReadOnly, options.CacheSize = true, viewCacheBytes
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return fmt.Errorf("the copy of the state does not open: %s", err.Error())
 	}
-	return errors.Join(db.Close(), os.Remove(filepath.Join(dir, "LOCK")))
+	return errors.Join(use(&disk{db: db, log: l}), db.Close(), os.Remove(filepath.Join(dir, "LOCK")))
 }
 
 // verify checks a snapshot's tables before they are sent, so that damage which this node has not

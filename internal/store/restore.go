@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -192,6 +193,22 @@ func (r *rebuilder) Base(state io.Reader) error {
 			return err
 		}
 	}
+}
+
+func (r *rebuilder) Rows(rows iter.Seq2[[]byte, []byte]) error {
+	if err := os.RemoveAll(r.node.DataDir); err != nil {
+		return err
+	}
+	d, err := openDisk(r.node.DataDir, r.node.Log)
+	if err != nil {
+		return err
+	}
+	err = d.ingestFrom(func(batch ledger.Batch) {
+		for key, value := range rows {
+			batch.Set(key, value)
+		}
+	})
+	return errors.Join(err, d.close())
 }
 
 func (r *rebuilder) Apply(base uint64, entries []replica.Entry) error {

@@ -97,13 +97,17 @@ func (t *tables) next(key []byte) *table {
 }
 
 // ingest writes a checkpoint straight to table files, and adds them all at once. Pebble may only queue them until the next flush.
-func (d *disk) ingest(checkpoint *ledger.Checkpoint) error {
+func (d *disk) ingest(checkpoint *ledger.Checkpoint) error { return d.ingestFrom(checkpoint.Write) }
+
+func (d *disk) ingestFrom(write func(ledger.Batch)) error {
 	files := &tables{dir: filepath.Join(d.dataDir, incomingDir)}
 	// A file that a crash left here may be linked into the state, so it must not be written over.
 	if err := errors.Join(os.RemoveAll(files.dir), os.Mkdir(files.dir, 0o700)); err != nil {
 		return err
 	}
-	checkpoint.Write(filtered{files, &d.keys})
+	if write(filtered{files, &d.keys}); files.current == nil {
+		return nil
+	}
 	if err := errors.Join(files.err, files.current.close()); err != nil {
 		return err
 	}

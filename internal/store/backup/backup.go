@@ -1,7 +1,7 @@
 // Package backup copies each shard to a directory or an object store, and reads it back.
 //
 // A shard's backup is made of series. A series is one unbroken stretch of its committed log, in objects
-// of about a second each, with bases: copies of the whole state, from which that log can be replayed.
+// of about a second each, with bases: the whole state, from which that log can be replayed. Bases share the parts that they have in common.
 // A label says which series each one follows, so that a restore can tell when the histories on a shelf have forked.
 // Objects are encrypted, and never changed. Their names say what they hold, so the process that writes
 // them needs neither the secret key nor any state of its own.

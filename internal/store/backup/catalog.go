@@ -33,6 +33,9 @@ type series struct {
 	bases, logs []object
 	// inherited means that an earlier process wrote its newest base. The sizes that were written are not known, so an object may have been cut unseen.
 	inherited bool
+	// upload is that of its newest base, if this process wrote that in parts. frail means that the target has lost some of it.
+	upload *upload
+	frail  bool
 }
 
 func catalogOf(prefix string, listed []Stored) *catalog {
@@ -128,14 +131,14 @@ func (s *series) wantsBase(written uint64) bool {
 	for _, log := range chain[1:] {
 		cost += log.Size + objectBytes
 	}
-	return cost > max(chain[0].Size, minReplayBytes) || len(chain) > maxReplayObjects
+	if s.upload != nil {
+		chain[0].Size += s.upload.weight
+	}
+	return s.frail || cost > max(chain[0].Size, minReplayBytes) || len(chain) > maxReplayObjects
 }
 
-// expired returns what may be deleted, bases first. Age counts back from the newest object, so a backup
-// that has stopped loses nothing, and no clock but the target's matters. The bases that are always kept are
-// first those of own, since a newer series may be another writer's.
-func (c *catalog) expired(keep time.Duration, own seriesID) (names []string) {
-	var latest time.Time
+// latest returns when the newest object was written.
+func (c *catalog) latest() (latest time.Time) {
 	for _, s := range c.series {
 		for _, o := range slices.Concat(s.bases, s.logs) {
 			if o.Modified.After(latest) {
@@ -143,6 +146,14 @@ func (c *catalog) expired(keep time.Duration, own seriesID) (names []string) {
 			}
 		}
 	}
+	return latest
+}
+
+// expired returns what may be deleted, bases first. Age counts back from the newest object, so a backup
+// that has stopped loses nothing, and no clock but the target's matters. The bases that are always kept are
+// first those of own, since a newer series may be another writer's.
+func (c *catalog) expired(keep time.Duration, own seriesID) (names []string) {
+	latest := c.latest()
 	young := func(o object) bool { return latest.Sub(o.Modified) < keep }
 	var logs []string
 	kept, ownLast := 0, slices.Clone(c.series)

@@ -61,12 +61,20 @@ func decimal(text string) uint64 {
 }
 
 func digestOf(recipients []age.Recipient) string {
+	return fmt.Sprintf("%.4x", hashOf("", recipients))
+}
+
+// saltOf gives parts other IDs under other keys, so that no base names a part which its key cannot open.
+func saltOf(recipients []age.Recipient) []byte { return hashOf("parts for ", recipients) }
+
+func hashOf(purpose string, recipients []age.Recipient) []byte {
 	var keys []string
 	for _, recipient := range recipients {
 		keys = append(keys, fmt.Sprint(recipient))
 	}
 	slices.Sort(keys)
-	return fmt.Sprintf("%.4x", sha256.Sum256([]byte(strings.Join(slices.Compact(keys), " "))))
+	sum := sha256.Sum256([]byte(purpose + strings.Join(slices.Compact(keys), " ")))
+	return sum[:]
 }
 
 func writerName(host string) string {

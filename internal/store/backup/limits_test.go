@@ -118,6 +118,7 @@ func TestAKeyFileStopsTrustingAnAuthorityThatWasReplaced(t *testing.T) {
 
 func TestAKeyFileOfVersion4RestoresABaseWithoutASignature(t *testing.T) {
 	r, dir := inDirectory(t)
+	r.shard.sendsTar = true
 	r.seconds(1)
 	r.forge(dir, nil)
 	r.authors = nil

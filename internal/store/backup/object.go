@@ -22,6 +22,8 @@ type object struct {
 	first, last uint64
 	// sum is that of the entry at last. It shows whether a store's log goes on from this one. A base's name does not have it.
 	sum uint64
+	// list is that of a base in parts. Any other base holds a tar file of the state.
+	list string
 }
 
 const (
@@ -45,18 +47,21 @@ func parseSeries(parts []string) seriesID {
 // named returns the object with its name, under a shelf's prefix.
 func (o object) named(prefix string) object {
 	o.Name = prefix + o.series.String()
-	if o.base {
+	switch {
+	case o.list != "":
+		o.Name += fmt.Sprintf("/base-%015d-%s.age", o.last, o.list)
+	case o.base:
 		o.Name += fmt.Sprintf("/base-%015d.age", o.last)
-	} else {
+	default:
 		o.Name += fmt.Sprintf("/log-%015d-%015d-%016x.age", o.first, o.last, o.sum)
 	}
 	return o
 }
 
 var (
-	objectName = regexp.MustCompile(seriesName + `/(?:base-(\d+)|log-(\d+)-(\d+)-([0-9a-f]+))\.age$`)
+	objectName = regexp.MustCompile(seriesName + `/(?:base-(\d+)(?:-(\w+-[0-9a-f]{16}))?|log-(\d+)-(\d+)-([0-9a-f]+))\.age$`)
 	// unfinishedName is that of a file which a directory's Put has not yet renamed.
-	unfinishedName = regexp.MustCompile(`/\.((base|log)-[-0-9a-f]+\.age|series-[-.\w]+)\d+$`)
+	unfinishedName = regexp.MustCompile(`/\.((base|log)-[-\w]+\.age|series-[-.\w]+)\d+$`)
 )
 
 // parseObject accepts only a name that named would give.
@@ -65,7 +70,7 @@ func parseObject(prefix string, stored Stored) (o object, ok bool) {
 	if parts == nil {
 		return o, false
 	}
-	sum, _ := strconv.ParseUint(parts[7], 16, 64) // The comparison below fails if this did.
-	o = object{Stored: stored, series: parseSeries(parts), base: parts[4] != "", first: decimal(parts[5]), last: decimal(parts[4] + parts[6]), sum: sum}
+	sum, _ := strconv.ParseUint(parts[8], 16, 64) // The comparison below fails if this did.
+	o = object{Stored: stored, series: parseSeries(parts), base: parts[4] != "", first: decimal(parts[6]), last: decimal(parts[4] + parts[7]), sum: sum, list: parts[5]}
 	return o, o.first <= o.last && o.named(prefix).Name == stored.Name
 }

@@ -9,6 +9,7 @@ import (
 func TestOpenBug81AKeyFileOfVersion4RefusesABaseThatNoBackupWrote(t *testing.T) {
 	knownbug.Expect(t, 81, `which took only the public key`)
 	r, dir := inDirectory(t)
+	r.shard.sendsTar = true
 	r.seconds(1)
 	r.forge(dir, nil)
 	r.authors = nil

@@ -26,6 +26,8 @@ type request struct {
 	// From is the first entry wanted.
 	From uint64
 	Base bool
+	// Salt offers to take a base in parts, and Held has the IDs of those that need not be sent.
+	Salt, Held []byte `json:",omitempty"`
 	// Progress is for the store to report, since it outlives a backup that dies.
 	Progress progress
 }
@@ -57,7 +59,9 @@ type answer struct {
 	Compacted bool
 	// Base is the index of the state that follows. Sum is that of its entry, or zero if the store is of version 4 or no longer has it.
 	Base, Sum uint64
-	Problem   string
+	// InParts means that parts follow, and no tar file.
+	InParts bool
+	Problem string
 }
 
 func sendJSON(conn *link.Conn, kind byte, value any) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"slices"
 	"strings"
 	"sync"
@@ -29,6 +30,8 @@ var ErrDamaged = errors.New("the backup is damaged")
 type Sink interface {
 	// Base takes a tar file of the state. It is called again, with an older base, if that turns out to be damaged.
 	Base(state io.Reader) error
+	// Rows takes its place for a base in parts. They come in order, and stop short if it is damaged.
+	Rows(rows iter.Seq2[[]byte, []byte]) error
 	// Apply takes the entries that follow the base at index base, in order.
 	Apply(base uint64, entries []replica.Entry) error
 }
@@ -41,6 +44,8 @@ type Reading struct {
 	Series string
 	// Authors, unless nil, must have signed every object.
 	Authors *Authors
+	// EveryCopy reads a part's spare copy too, and counts its lack as damage.
+	EveryCopy bool
 	// Witnessed, unless zero, is a place that the shelf must reach.
 	Witnessed Witnessed
 	// OnWait, unless nil, makes Replay wait for a first base that is being written, and is told of that.
@@ -126,7 +131,12 @@ func (r Reading) Replay(ctx context.Context, sink Sink) (*Reached, error) {
 func (r Reading) readBase(ctx context.Context, s *series, sink Sink, reached *Reached) error {
 	opened := false
 	for _, base := range slices.Backward(s.bases) {
-		damage, err := r.read(ctx, base, sink.Base)
+		var damage, err error
+		if base.list != "" {
+			damage, err = r.readParts(ctx, base, sink, reached)
+		} else {
+			damage, err = r.read(ctx, base.Name, base.Name, sink.Base)
+		}
 		if err != nil {
 			return err
 		}
@@ -219,7 +229,7 @@ func (r Reading) fetch(ctx context.Context, logs []object) []fetched {
 		fetches.Go(func() {
 			f := &results[i]
 			f.object = log
-			f.damage, f.err = r.read(ctx, log, func(content io.Reader) (err error) {
+			f.damage, f.err = r.read(ctx, log.Name, log.Name, func(content io.Reader) (err error) {
 				if f.entries, err = readEntries(content, log.first); err == nil && uint64(len(f.entries)) != log.last-log.first+1 {
 					err = io.ErrUnexpectedEOF
 				}
@@ -231,22 +241,22 @@ func (r Reading) fetch(ctx context.Context, logs []object) []fetched {
 	return results
 }
 
-// read tells an object's damage from a failure to fetch or to use it, which says nothing about the backup.
-func (r Reading) read(ctx context.Context, o object, use func(io.Reader) error) (damage, err error) {
-	stream, err := r.Shelf.Get(ctx, o.Name)
+// read tells an object's damage from a failure to fetch or to use it, which says nothing about the backup. A part's copies are sealed under one name.
+func (r Reading) read(ctx context.Context, name, sealedAs string, use func(io.Reader) error) (damage, err error) {
+	stream, err := r.Shelf.Get(ctx, name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: it is missing", o.Name), nil
+		return fmt.Errorf("%s: it is missing", name), nil
 	} else if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", o.Name, err)
+		return nil, fmt.Errorf("reading %s: %w", name, err)
 	}
 	defer func() { _ = stream.Close() }() // It was only read.
 	source := &watched{Reader: stream}
-	damage = unseal(source, o.Name, r.Keys, r.Authors, use)
+	damage = unseal(source, sealedAs, r.Keys, r.Authors, use)
 	if _, local := errors.AsType[*fs.PathError](damage); local || source.err != nil || ctx.Err() != nil {
-		return nil, fmt.Errorf("reading %s: %w", o.Name, cmp.Or(ctx.Err(), source.err, errors.Unwrap(damage)))
+		return nil, fmt.Errorf("reading %s: %w", name, cmp.Or(ctx.Err(), source.err, errors.Unwrap(damage)))
 	}
 	if damage != nil {
-		return fmt.Errorf("%s: %w", o.Name, damage), nil
+		return fmt.Errorf("%s: %w", name, damage), nil
 	}
 	return nil, nil
 }

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"maps"
 	"os"
@@ -21,6 +23,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
@@ -38,6 +41,19 @@ type shard struct {
 	reads map[string]int
 	// namesNoSum is so of stores of version 4.
 	namesNoSum bool
+	// sendsTar is so of stores before version 8.
+	sendsTar bool
+}
+
+// entriesPerEra gives a small state several parts.
+const entriesPerEra = 6
+
+func (s *shard) rows(yield func(ledger.Row) bool) {
+	for _, e := range s.log {
+		if !yield(ledger.Row{Key: fmt.Appendf(nil, "o%06d", e.Index), Value: e.Data, Era: e.Index / entriesPerEra}) {
+			return
+		}
+	}
 }
 
 func (s *shard) names() []string { return []string{"a", "b", "c"} }
@@ -61,6 +77,11 @@ func (s *shard) ask(_ context.Context, name string, r request, use func(answer, 
 		return errors.New("connection refused")
 	case r.Base:
 		a.Base, rest = commit, []byte(s.state(commit))
+		if a.InParts = !s.sendsTar; a.InParts {
+			var parts bytes.Buffer
+			_ = sendParts(bufio.NewWriter(&parts), s.rows, r.Salt, r.Held, func(int) error { return nil })
+			rest = parts.Bytes()
+		}
 		if !s.namesNoSum {
 			a.Sum = sumOf(s.log[commit-1])
 		}
@@ -197,6 +218,14 @@ type textSink struct{ text []byte }
 func (s *textSink) Base(state io.Reader) (err error) {
 	s.text, err = io.ReadAll(state)
 	return err
+}
+
+func (s *textSink) Rows(rows iter.Seq2[[]byte, []byte]) error {
+	s.text = nil
+	for _, value := range rows {
+		s.text = append(s.text, value...)
+	}
+	return nil
 }
 
 func (s *textSink) Apply(_ uint64, entries []replica.Entry) error {

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
@@ -20,6 +21,8 @@ const (
 	maxLogBytes = 16 << 20
 	// sendRate, in bytes a second, leaves a store's disk and network room for commits.
 	sendRate = 64 << 20
+	// scanRate does so while rows are read and not sent. On the disk they take about half as much.
+	scanRate = 256 << 20
 )
 
 // Store is what a store offers a backup.
@@ -28,6 +31,8 @@ type Store interface {
 	// Committed and Checkpoint are those of its replica and its machine.
 	Committed(from uint64, maxBytes int) ([]replica.Entry, error)
 	Checkpoint(dir string) (index uint64, err error)
+	// View gives use the state in a checkpoint.
+	View(dir string, use func(ledger.Disk) error) error
 }
 
 // Source is a store's side of the backup.
@@ -53,7 +58,7 @@ func (s *Source) Serve(ctx context.Context, conn *link.Conn, store Store, scratc
 	out := bufio.NewWriterSize(&chunkWriter{ctx, conn, rate.NewLimiter(sendRate, chunkBytes)}, chunkBytes)
 	var err error
 	if r.Base {
-		err = s.sendBase(conn, out, a, store, scratch)
+		err = s.sendBase(ctx, conn, out, r, a, store, scratch)
 	} else {
 		err = sendLog(conn, out, a, store, r.From)
 	}
@@ -85,7 +90,7 @@ func sendLog(conn *link.Conn, out *bufio.Writer, a answer, store Store, from uin
 	return err
 }
 
-func (s *Source) sendBase(conn *link.Conn, out *bufio.Writer, a answer, store Store, scratch string) error {
+func (s *Source) sendBase(ctx context.Context, conn *link.Conn, out *bufio.Writer, r request, a answer, store Store, scratch string) error {
 	if !s.copying.TryLock() {
 		a.Problem = "it is sending a base already"
 		return sendJSON(conn, kindAnswer, a)
@@ -98,11 +103,27 @@ func (s *Source) sendBase(conn *link.Conn, out *bufio.Writer, a answer, store St
 	} else if entries, _ := store.Committed(a.Base, 1); len(entries) > 0 { // Otherwise the backup asks the others.
 		a.Sum = sumOf(entries[0])
 	}
-	if err := sendJSON(conn, kindAnswer, a); err != nil || a.Problem != "" {
+	if a.Problem != "" {
+		return sendJSON(conn, kindAnswer, a)
+	}
+	err = store.View(scratch, func(view ledger.Disk) error {
+		// Until the raise, an older build may yet have to restore it.
+		a.InParts = r.Salt != nil && ledger.VersionOf(view) >= partsFrom
+		if err := sendJSON(conn, kindAnswer, a); err != nil || !a.InParts {
+			return err
+		}
+		return sendParts(out, ledger.Rows(view), r.Salt, r.Held, scanPace(ctx))
+	})
+	if err != nil || a.InParts {
 		return err
 	}
 	files := tar.NewWriter(out)
 	return errors.Join(files.AddFS(os.DirFS(scratch)), files.Close())
+}
+
+func scanPace(ctx context.Context) func(bytes int) error {
+	pace := rate.NewLimiter(scanRate, maxPartBytes)
+	return func(bytes int) error { return pace.WaitN(ctx, min(bytes, maxPartBytes)) }
 }
 
 // chunkWriter has one chunk on its way at a time.

@@ -61,11 +61,25 @@ func open(text string, paths config.Paths, reading bool) (Target, error) {
 type Shelf struct {
 	Target
 	prefix string
+	// parts and lists are the folders of its stock. They lie beside its series, whose listing they would slow.
+	parts, lists string
 }
 
 // ShelfOf returns where a shard's backup is. Clusters can share a target.
 func ShelfOf(target Target, cluster string, shard int) Shelf {
-	return Shelf{target, fmt.Sprintf("cluster-%s/shard-%d/", url.PathEscape(cluster), shard)}
+	name := fmt.Sprintf("cluster-%s/shard-%d", url.PathEscape(cluster), shard)
+	return Shelf{target, name + "/", name + "-parts/", name + "-lists/"}
+}
+
+// putOnce is Put for a bucket that may refuse to replace what an earlier try has stored.
+func (s Shelf) putOnce(ctx context.Context, name string, content *io.SectionReader) error {
+	err := s.Put(ctx, name, content)
+	if errors.Is(err, errRefused) {
+		if size, absent := s.Size(ctx, name); absent == nil && size == content.Size() {
+			return nil
+		}
+	}
+	return err
 }
 
 func (s Shelf) catalog(ctx context.Context) (*catalog, error) {

@@ -33,6 +33,9 @@ const (
 type spooled struct {
 	object
 	file *os.File
+	// content is the base's own stretch of the file, which comes after that of its new parts, if it has an upload.
+	content *io.SectionReader
+	upload  *upload
 	// trail is the writer's, unless that has left the series. It is nil once the log has reached the base.
 	trail *trail
 }
@@ -47,6 +50,8 @@ type upkeep struct {
 	listAt time.Time
 	// foreign are the foreign objects that have been reported.
 	foreign []string
+	// swept are the lists that there were when parts were last deleted.
+	swept []string
 }
 
 func (w *writer) keepUp(ctx context.Context) {
@@ -118,19 +123,33 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, sources []polled) er
 	if fits, err := u.baseFits(to); !fits {
 		return err
 	}
-	base := u.base.object
-	ctx, cancel := context.WithTimeout(ctx, putTimeout+time.Duration(base.Size/minBaseRate)*time.Second)
+	base, up := u.base.object, u.base.upload
+	uploaded, whole := base.Size, base.Size
+	if up != nil {
+		if err := u.writeParts(ctx, up); err != nil {
+			if errors.Is(err, errUnstocked) || errors.Is(err, fs.ErrNotExist) {
+				u.dropBase()
+			}
+			return fmt.Errorf("writing a base's parts to the target: %w", err)
+		}
+		uploaded, whole, up.pending = uploaded+up.added+up.list.content.Size(), whole+up.weight, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, uploadTime(base.Size))
 	defer cancel()
-	if err := u.shelf.Put(ctx, base.Name, io.NewSectionReader(u.base.file, 0, base.Size)); err != nil {
+	if err := u.shelf.putOnce(ctx, base.Name, io.NewSectionReader(u.base.content, 0, base.Size)); err != nil {
 		return fmt.Errorf("writing a base to the target: %w", err)
 	}
 	u.dropBase()
-	u.log.Info("wrote a base", "object", base.Name, "bytes", base.Size)
+	u.log.Info("wrote a base", "object", base.Name, "bytes", whole, "uploaded", uploaded)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	to.add(base)
-	to.inherited, u.failures = false, 0
+	to.inherited, to.frail, to.upload, u.failures = false, false, up, 0
 	return nil
+}
+
+func uploadTime(bytes int64) time.Duration {
+	return putTimeout + time.Duration(bytes/minBaseRate)*time.Second
 }
 
 // baseFits reports whether the base in hand is known to be of a series' history. It drops one that never will be.
@@ -165,6 +184,10 @@ var (
 // readBase leaves a base in hand, unless the log's goroutine has yet to find the stores or has left the series.
 func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) error {
 	sources = slices.DeleteFunc(slices.Clone(sources), func(p polled) bool { return p.Generation != of.generation })
+	held, err := u.shelf.reusable(ctx)
+	if err != nil {
+		return err
+	}
 	u.mu.Lock()
 	if len(sources) > 0 && u.series == of {
 		u.trail = trailOf(u.tip)
@@ -175,7 +198,7 @@ func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) err
 		return nil
 	}
 	i, began := u.failures%len(sources), time.Now()
-	err := u.spool(ctx, sources[i].name, of.seriesID, since, baseSilence<<min(u.failures/len(sources), maxSilenceDoublings))
+	err = u.spool(ctx, sources[i].name, of.seriesID, since, held, baseSilence<<min(u.failures/len(sources), maxSilenceDoublings))
 	if err == nil && u.base.sum == 0 {
 		u.base.sum, err = u.sumAt(ctx, append(sources[i:i+1:i+1], sources...), u.base.last)
 	}
@@ -217,7 +240,7 @@ func (a alarmed) Read(into []byte) (int, error) {
 }
 
 // spool reads a base that is no older than the log's end, so that the log goes on from it.
-func (u *upkeep) spool(ctx context.Context, store string, id seriesID, since *trail, patience time.Duration) error {
+func (u *upkeep) spool(ctx context.Context, store string, id seriesID, since *trail, held map[partID][]string, patience time.Duration) error {
 	file, err := os.CreateTemp(u.scratch, "base-")
 	if err != nil {
 		return err
@@ -230,21 +253,34 @@ func (u *upkeep) spool(ctx context.Context, store string, id seriesID, since *tr
 	defer cancel(nil)
 	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
 	defer alarm.Stop()
-	err = u.stores.ask(ctx, store, request{Base: true, Progress: u.progress()}, func(a answer, state io.Reader) (err error) {
+	err = u.stores.ask(ctx, store, request{Base: true, Salt: saltOf(u.recipients), Held: heldIDs(held), Progress: u.progress()}, func(a answer, state io.Reader) (err error) {
 		if a.Generation != id.generation || a.Base < since.first {
 			return errors.New("its state is behind the backup's log")
 		}
-		u.base.object = object{series: id, base: true, last: a.Base, sum: a.Sum}.named(u.shelf.prefix)
-		if err := seal(file, u.base.Name, u.recipients, u.author, alarmed{state, func() { alarm.Reset(patience) }}); err != nil {
-			return err
+		u.base.object, state = object{series: id, base: true, last: a.Base, sum: a.Sum}, alarmed{state, func() { alarm.Reset(patience) }}
+		if a.InParts {
+			if state, err = u.spoolParts(state, held); err != nil {
+				return err
+			}
 		}
-		u.base.Size, err = file.Seek(0, io.SeekCurrent)
+		u.base.object = u.base.named(u.shelf.prefix)
+		if u.base.content, err = u.sealSpooled(u.base.Name, state); err == nil {
+			u.base.Size = u.base.content.Size()
+		}
 		return err
 	})
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil
+}
+
+// sealSpooled adds an object to the file of the base in hand.
+func (u *upkeep) sealSpooled(name string, content io.Reader) (*io.SectionReader, error) {
+	from, before := u.base.file.Seek(0, io.SeekCurrent)
+	err := seal(u.base.file, name, u.recipients, u.author, content)
+	to, after := u.base.file.Seek(0, io.SeekCurrent)
+	return io.NewSectionReader(u.base.file, from, to-from), cmp.Or(before, err, after)
 }
 
 // inspect forgets what the target has lost, which makes a base due. If it has lost nothing, it prunes.
@@ -257,7 +293,11 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 	if err != nil {
 		return err
 	}
-	count := 0
+	stock, err := u.shelf.stock(ctx)
+	if err != nil {
+		return err
+	}
+	count := len(stock.parts)
 	for _, s := range found.series {
 		count += len(s.logs)
 	}
@@ -268,9 +308,20 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 		}
 	}
 	u.foreign = found.foreign
-	if lost := u.lost(needed, found); len(lost) > 0 || len(needed) == 0 {
+	lost, whole := u.lost(needed, found), true
+	if current.upload != nil && len(needed) > 0 {
+		var readable bool
+		if whole, readable = current.upload.stocked(stock); !whole && !current.frail {
+			u.log.Error("an object of the newest base's parts is missing or torn, so a new base will be written", "base", needed[0].Name)
+		}
+		if !readable {
+			lost[needed[0].Name] = true
+		}
+	}
+	if len(lost) > 0 || len(needed) == 0 || !whole {
 		u.mu.Lock()
 		defer u.mu.Unlock()
+		current.frail = !whole
 		gone := func(o object) bool { return lost[o.Name] }
 		current.logs = slices.DeleteFunc(current.logs, gone)
 		if len(needed) > 0 && gone(needed[0]) {
@@ -278,17 +329,38 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 		}
 		return nil
 	}
-	for _, name := range found.expired(u.keep(), current.seriesID) {
-		deleting, cancel := context.WithTimeout(ctx, deleteTimeout)
-		err := u.shelf.Delete(deleting, name)
-		cancel()
-		if err != nil {
-			return fmt.Errorf("pruning the target: %w", err)
-		}
+	if err := u.prune(ctx, found, stock, current.seriesID); err != nil {
+		return fmt.Errorf("pruning the target: %w", err)
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	current.logs = slices.DeleteFunc(current.logs, func(o object) bool { return o.last < needed[0].last })
+	return nil
+}
+
+// prune deletes a base before its list. The next inspection then finds which parts that has left unnamed.
+func (u *upkeep) prune(ctx context.Context, found *catalog, stock *stock, own seriesID) error {
+	expired := found.expired(u.keep(), own)
+	for _, name := range slices.Clone(expired) {
+		if o, _ := parseObject(u.shelf.prefix, Stored{Name: name}); o.list != "" {
+			expired = append(expired, u.shelf.lists+o.list)
+		}
+	}
+	if err := u.sweep(ctx, stock, found); err != nil {
+		return err
+	}
+	return u.delete(ctx, append(expired, stock.expired(found)...))
+}
+
+func (u *upkeep) delete(ctx context.Context, names []string) error {
+	for _, name := range names {
+		deleting, cancel := context.WithTimeout(ctx, deleteTimeout)
+		err := u.shelf.Delete(deleting, name)
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -355,13 +355,7 @@ func (w *writer) putUnsure(ctx context.Context, to *series) error {
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	log := w.unsure
-	err := w.shelf.Put(ctx, log.Name, io.NewSectionReader(bytes.NewReader(log.sealed), 0, log.Size))
-	if errors.Is(err, errRefused) { // A bucket may refuse to replace what an earlier try has stored.
-		if size, absent := w.shelf.Size(ctx, log.Name); absent == nil && size == log.Size {
-			err = nil
-		}
-	}
-	if err != nil {
+	if err := w.shelf.putOnce(ctx, log.Name, sectionOf(log.sealed)); err != nil {
 		return fmt.Errorf("writing to the target: %w", err)
 	}
 	w.mu.Lock()

@@ -201,8 +201,8 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 	} else {
 		cp.indexTries(o, id)
 	}
-	for _, a := range attempts {
-		cp.set(attemptKey(a.Hash), id)
+	for i := range attempts {
+		cp.set(attemptKey(attempts[i].Hash), dated(id, o, o.SignedIn, &attempts[i]))
 	}
 	for hash := range unjournaledHashes(o) {
 		cp.set(attemptKey(hash), id)
@@ -230,7 +230,7 @@ func (cp *Checkpoint) indexTries(o *order.Order, id []byte) {
 		}
 		cp.set(slotKey(o.Tries[i].Slot), id)
 		for _, a := range o.Tries[i].Attempts {
-			cp.set(attemptKey(a.Hash), id)
+			cp.set(attemptKey(a.Hash), dated(id, o, o.Tries[i].SignedIn, &a))
 		}
 	}
 }

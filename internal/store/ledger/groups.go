@@ -48,6 +48,9 @@ func (l *Ledger) group(name string) (g group) {
 }
 
 func (l *Ledger) putGroup(name string, g group) {
+	if l.version >= 8 {
+		g.ChangedAfter = l.meta.LastOrder
+	}
 	l.groups[name] = &cachedGroup{group: g, checkpoint: l.checkpoints + 1}
 }
 

@@ -1218,8 +1218,8 @@ func (z doubt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *group) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.Turns)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Slots)))
 	for za0001 := range z.Slots {
@@ -1244,6 +1244,11 @@ func (z *group) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
+		return
+	}
+	o, err = z.ChangedAfter.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ChangedAfter")
 		return
 	}
 	return
@@ -1327,6 +1332,14 @@ func (z *group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ChangedAfter.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChangedAfter")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1345,7 +1358,7 @@ func (z *group) Msgsize() (s int) {
 	for za0001 := range z.Slots {
 		s += z.Slots[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + z.Last.Msgsize() + z.Ticket.Msgsize()
+	s += msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + z.Last.Msgsize() + z.Ticket.Msgsize() + z.ChangedAfter.Msgsize()
 	return
 }
 

@@ -273,4 +273,6 @@ type group struct {
 	Last order.ID
 	// Ticket is an oco set's.
 	Ticket order.Ticket
+	// ChangedAfter is the newest order when the row last changed, which gives it its era. It is set from version 8.
+	ChangedAfter order.ID
 }
