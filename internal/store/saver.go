@@ -41,9 +41,11 @@ type saver struct {
 	written uint64
 	durable atomic.Uint64
 	free    atomic.Uint64
-	scans   chan scan
-	backup  backup.Source
-	origin  atomic.Pointer[backup.Point]
+	// size is that of the state's tables, at the last durable checkpoint.
+	size   atomic.Int64
+	scans  chan scan
+	backup backup.Source
+	origin atomic.Pointer[backup.Point]
 	// sound ends, by fail, with the first error of the state's disk. A checkpoint is taken only once, so
 	// any that followed a lost one would leave a hole. The log still has everything for the next start.
 	sound context.Context
@@ -178,9 +180,15 @@ func (s *store) save(durably bool) error {
 		if err := s.disk.db.Flush(); err != nil {
 			return err
 		}
-		s.saver.durable.Store(s.saver.written)
+		s.noteDurable()
 	}
 	return nil
+}
+
+// noteDurable says that a crash would leave what has been written.
+func (s *store) noteDurable() {
+	s.saver.durable.Store(s.saver.written)
+	s.saver.size.Store(s.disk.db.Metrics().Total().TablesSize)
 }
 
 // write puts a range read's checkpoint in the memtable, since those are small and may be frequent.

@@ -118,7 +118,7 @@ func run(ctx context.Context, node *config.Node) error {
 	}
 	registry := ops.NewRegistry()
 	s.metrics, cfg.Metrics, cfg.OnNote = newMetrics(s, registry), registry, s.receiveNote
-	cfg.Witnessed = s.witnessed
+	cfg.Witnessed, cfg.StateBytes, cfg.ReserveBytes = s.witnessed, s.saver.size.Load, int64(node.Cluster.Tuning.MinFreeDisk)
 	if s.replica, err = replica.Open(cfg, s); err != nil {
 		return errors.Join(err, s.disk.close())
 	}
@@ -172,7 +172,7 @@ func (s *store) load() error {
 	}
 	s.saver.origin.Store(readOrigin(s.disk))
 	s.saver.written = s.ledger.Applied()
-	s.saver.durable.Store(s.ledger.Applied())
+	s.noteDurable()
 	return nil
 }
 

@@ -1,13 +1,17 @@
 package replica
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -40,6 +44,7 @@ func eventually(t testing.TB, what string, done func() bool) {
 type tally struct {
 	Index, Count uint64
 	Sum          uint32
+	Stamp        uint64 // of the checkpoint that it came from
 	Last         string // the start of the latest data
 }
 
@@ -120,8 +125,22 @@ func (c *counter) save() {
 
 func (c *counter) Checkpoint(dir string) (uint64, error) {
 	t, _ := c.state()
-	return t.Index, errors.Join(writeTally(dir, t), os.WriteFile(filepath.Join(dir, "empty"), nil, 0o600),
-		os.WriteFile(filepath.Join(dir, "ballast"), nil, 0o600), os.Truncate(filepath.Join(dir, "ballast"), int64(c.ballast)))
+	// Each checkpoint has a ballast of its own, so that one made of two would show.
+	t.Stamp = rand.Uint64()
+	if err := errors.Join(writeTally(dir, t), os.WriteFile(filepath.Join(dir, "empty"), nil, 0o600)); err != nil {
+		return 0, err
+	}
+	ballast, err := os.Create(filepath.Join(dir, "ballast"))
+	if err != nil {
+		return 0, err
+	}
+	_, err = ballast.Write(t.stamps(c.ballast))
+	return t.Index, errors.Join(err, ballast.Truncate(int64(c.ballast)), ballast.Close())
+}
+
+// stamps is the start of a ballast. The rest is zeros.
+func (t tally) stamps(ballast int) []byte {
+	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, t.Stamp), min(ballast, 8<<20)/8)
 }
 
 func (c *counter) Restore(dir string, index uint64) error {
@@ -132,6 +151,10 @@ func (c *counter) Restore(dir string, index uint64) error {
 	t := readTally(dir)
 	if size := must.Get(os.Stat(filepath.Join(dir, "ballast"))).Size(); t.Index != index || index <= c.tally.Index || size != int64(c.ballast) {
 		return fmt.Errorf("restore of %+v with %d bytes as %d over %+v", t, size, index, c.tally)
+	}
+	ballast, want := must.Get(os.Open(filepath.Join(dir, "ballast"))), t.stamps(c.ballast)
+	if got := must.Get(io.ReadAll(io.LimitReader(ballast, int64(len(want))))); ballast.Close() != nil || !bytes.Equal(got, want) {
+		return errors.New("the ballast is another checkpoint's")
 	}
 	c.tally, c.durable = t, index
 	c.restores++

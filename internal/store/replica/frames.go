@@ -26,6 +26,10 @@ const (
 	kindChecksum
 	kindNote
 	kindOpened
+	// The rest go only to a peer whose hello has an Offer.
+	kindAdvice
+	kindWish
+	kindVoucher
 )
 
 type raftFrame consensus.Message
@@ -90,6 +94,10 @@ func expect(c *link.Conn, want byte, value any) error {
 	if err != nil {
 		return err
 	}
+	return decodeJSON(kind, payload, want, value)
+}
+
+func decodeJSON(kind byte, payload []byte, want byte, value any) error {
 	if kind != want {
 		return unexpected(kind)
 	}

@@ -7,6 +7,7 @@ import (
 
 type metrics struct {
 	syncSeconds prometheus.Histogram
+	sentBytes   *prometheus.CounterVec
 	snapshots   *prometheus.CounterVec
 }
 
@@ -31,7 +32,13 @@ func newMetrics(n *Node) *metrics {
 		defer n.mu.Unlock()
 		return (n.cfg.ElectionTimeout << n.view.Doublings).Seconds()
 	})
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kestrel_raft_kept_log_bytes", Help: "The log that is kept on disk for a store that is away.",
+	}, func() float64 { return float64(n.kept.Bytes()) })
 	return &metrics{
+		sentBytes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "kestrel_raft_catch_up_sent_bytes_total", Help: "Bytes sent to stores that are catching up, by kind: log or copy.",
+		}, []string{"kind"}),
 		syncSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "kestrel_raft_sync_seconds", Help: "The time of one write and sync of the log.",
 			Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15),

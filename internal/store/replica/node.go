@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,20 +27,25 @@ type Node struct {
 	cfg     Config
 	machine Machine
 	log     *wal.Log
+	kept    *wal.Kept
 	metrics *metrics
 
 	ctx     context.Context // ends when the node stops
 	stop    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	wakeWriter, wakeApplier chan struct{}
-	receiving               sync.Mutex // held while a snapshot comes in
-	replacing               *semaphore.Weighted
+	wakeWriter, wakeApplier, wakeFetcher chan struct{}
+	receiving                            sync.Mutex // held while this node fetches, or a snapshot comes in
+	replacing                            *semaphore.Weighted
+	// progress rises with each thing that is fetched. damagedThrough is how far the kept log was found unreadable.
+	progress, damagedThrough atomic.Uint64
 
-	mu    sync.Mutex
-	core  *consensus.Core
-	view  consensus.View
-	peers map[consensus.ID]*peer
+	mu     sync.Mutex
+	core   *consensus.Core
+	view   consensus.View
+	peers  map[consensus.ID]*peer
+	pins   map[consensus.ID]*pin
+	advice advice // the last from a leader, which may be this node
 }
 
 // Open reads the log in cfg.Dir. An empty directory is a lost disk. Run must be called, and releases the directory.
@@ -50,8 +55,8 @@ func Open(cfg Config, m Machine) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		cfg: cfg, machine: m, replacing: semaphore.NewWeighted(1), peers: map[consensus.ID]*peer{},
-		wakeWriter: make(chan struct{}, 1), wakeApplier: make(chan struct{}, 1),
+		cfg: cfg, machine: m, replacing: semaphore.NewWeighted(1), peers: map[consensus.ID]*peer{}, pins: map[consensus.ID]*pin{},
+		wakeWriter: make(chan struct{}, 1), wakeApplier: make(chan struct{}, 1), wakeFetcher: make(chan struct{}, 1),
 	}
 	if n.log, err = cfg.openLog(); err != nil {
 		return nil, err
@@ -64,7 +69,10 @@ func Open(cfg Config, m Machine) (*Node, error) {
 	if err != nil {
 		return nil, errors.Join(withRemedy(err), n.log.Close())
 	}
-	if err := errors.Join(os.RemoveAll(n.snapshotDir("")), os.MkdirAll(n.snapshotDir(""), 0o700)); err != nil {
+	if err = errors.Join(cfg.clearCatchUpDir(), n.loadPins()); err == nil {
+		n.kept, err = wal.OpenKept(n.log, cfg.catchUpPath(keptDir))
+	}
+	if err != nil {
 		return nil, errors.Join(err, n.log.Close())
 	}
 	n.view = n.core.View()
@@ -81,6 +89,8 @@ func (n *Node) Run(ctx context.Context) error {
 	n.workers.Go(n.writeLoop)
 	n.workers.Go(func() { leading = n.applyLoop() })
 	n.workers.Go(n.choreLoop)
+	n.workers.Go(n.retainLoop)
+	n.workers.Go(n.fetchLoop)
 	select {
 	case <-ctx.Done():
 		n.retire()
@@ -225,6 +235,9 @@ func (n *Node) applyLoop() (leading bool) {
 		n.with(func(c *consensus.Core) { t, ok = c.NextTask() })
 		for ok {
 			if err := t.Run(n.machine); err != nil {
+				if t.Restore != nil { // The next start must not take the same files for a copy.
+					err = errors.Join(err, copyDir(n.cfg.catchUpPath(fetchedDir)).remove())
+				}
 				n.stop(err)
 				return leading
 			}
@@ -238,17 +251,15 @@ func (n *Node) applyLoop() (leading bool) {
 	return leading
 }
 
-// choreLoop truncates the log, dials new members, and says what a waiting gate waits for.
+// choreLoop dials new members, advises followers, and says what a waiting gate waits for.
 func (n *Node) choreLoop() {
 	chores, notices := time.NewTicker(chorePeriod), time.NewTicker(noticePeriod)
 	defer chores.Stop()
 	defer notices.Stop()
 	for ok := true; ok; ok = sleep(n, chores.C) {
-		durable := n.machine.Durable()
-		keep, keepForPeers := n.log.Horizon(n.cfg.RetainBytes), n.log.Horizon(peerRetention*n.cfg.RetainBytes)
-		n.with(func(c *consensus.Core) {
-			c.Compact(durable, keep, keepForPeers)
+		n.with(func(*consensus.Core) {
 			n.updateDialers()
+			n.advise()
 		})
 		select {
 		case <-notices.C:

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -37,6 +38,8 @@ type hello struct {
 	Untried bool
 	// AcceptLoss goes with errandOpen, and means that no witness is to be asked.
 	AcceptLoss bool
+	// Offer is nil from a build of version 7, which neither fetches nor supplies.
+	Offer *offer `json:",omitempty"`
 }
 
 // errand is the one thing that a connection was dialled for, if it is not for messages.
@@ -44,6 +47,7 @@ type errand string
 
 const (
 	errandSnapshot errand = "snapshot"
+	errandFetch    errand = "fetch"
 	errandLook     errand = "look" // at the hello, and no more
 	errandOpen     errand = "open" // the gate, with a majority
 )
@@ -95,11 +99,11 @@ func (n *Node) peer(id consensus.ID) *peer {
 }
 
 func (n *Node) send(m consensus.Message) {
-	p := n.peer(m.To)
 	if m.NeedsSnapshot {
-		n.startSnapshot(m.To, p)
+		n.advise()
 		return
 	}
+	p := n.peer(m.To)
 	reply := m.Report != nil || m.Raft != nil && raft.IsResponseMsg(m.Raft.GetType())
 	if s := p.pick(m.Boot, !reply); s != nil {
 		_ = s.Send(encodeMessage(m)) // The connection's reader reports that it closed.
@@ -192,6 +196,10 @@ func (n *Node) Accept(c *link.Conn) {
 		n.warn(c.Peer.Name, err)
 	case s.Errand == errandSnapshot:
 		n.noteSnapshot("received", c.Peer.Name, n.receiveSnapshot(s))
+	case s.Errand == errandFetch:
+		if err := n.supply(s); err != nil && n.ctx.Err() == nil {
+			n.cfg.Logger.Warn("a peer's catching up was interrupted", "peer", c.Peer.Name, "error", err)
+		}
 	case s.Errand == errandOpen:
 		n.serveOpen(s)
 	default:
@@ -222,6 +230,9 @@ func (n *Node) greet(c *link.Conn, errand errand) (s *session, err error) {
 	ours := n.cfg.hello(errand)
 	n.mu.Lock()
 	ours.Boot, ours.Generation, ours.Untried = n.core.Boot(), n.view.Generation, n.core.Untried()
+	if !n.cfg.pushesOnly {
+		ours.Offer = n.offer()
+	}
 	n.mu.Unlock()
 	s = &session{Conn: c, id: consensus.IDOf(c.Peer.Name)}
 	switch s.hello, err = ours.exchange(c); {
@@ -277,9 +288,16 @@ func (n *Node) receive(s *session) error {
 	if err != nil {
 		return err
 	}
-	if kind == kindNote {
+	switch kind {
+	case kindNote:
 		n.receiveNote(s, payload)
 		return nil
+	case kindAdvice:
+		var a advice
+		if err = json.Unmarshal(payload, &a); err == nil {
+			n.receiveAdvice(s, a)
+		}
+		return err
 	}
 	m, err := decodeMessage(kind, payload)
 	if err != nil {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -106,7 +105,7 @@ func TestBadSnapshotChangesNothing(t *testing.T) {
 		})
 		err := errors.Join(conn.Send(kindFile, jsonFrame{bad.header}), conn.Send(kindChunk, link.Bytes(data)),
 			conn.Send(kindChecksum, jsonFrame{bad.sum}), expectReady(conn))
-		if left := must.Get(os.ReadDir(filepath.Join(s.node.dir, "raft", "snapshots"))); err == nil || len(left) > 0 {
+		if left := filesUnder(filepath.Join(s.node.dir, "raft", catchUpDir)); err == nil || len(left) > 0 {
 			t.Errorf("%+v: got error %v, and files %v", bad, err, left)
 		}
 	}

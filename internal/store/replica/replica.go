@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -65,7 +66,7 @@ const (
 	ticksPerHeartbeat = 4
 	cacheBytes        = 32 << 20
 	maxSegmentBytes   = 16 << 20
-	// peerRetention multiplies RetainBytes while a live follower needs the entries, as it does during a snapshot.
+	// peerRetention multiplies RetainBytes while a live follower needs the entries, and a peer cannot fetch.
 	peerRetention = 64
 )
 
@@ -90,13 +91,20 @@ type Config struct {
 
 	Heartbeat       time.Duration // default 40 ms
 	ElectionTimeout time.Duration // default 250 ms: the silence after which followers replace a leader
-	RetainBytes     int64         // default 256 MiB: the log kept for a follower that is away
+	RetainBytes     int64         // default 256 MiB: the log that a leader itself sends to a follower that was away
+	// StateBytes is the size of a copy of the machine's state. It is called with no lock held.
+	StateBytes func() int64
+	// ReserveBytes of the disk stay free of what is kept for other stores.
+	ReserveBytes int64
 
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 
-	absence time.Duration // how long the gate waits for the last of five voters; tests shorten it
-	fs      vfs.FS        // under the log; tests make it fail
+	absence    time.Duration    // how long the gate waits for the last of five voters; tests shorten it
+	fs         vfs.FS           // under the log; tests make it fail
+	sendRate   int              // tests lower it
+	pushesOnly bool             // tests make a node behave as a build of version 7
+	reached    func(step) error // tests make a step of catching up fail
 }
 
 func (cfg Config) withDefaults() (Config, error) {
@@ -105,7 +113,10 @@ func (cfg Config) withDefaults() (Config, error) {
 	cfg.RetainBytes = cmp.Or(cfg.RetainBytes, 256<<20)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.absence = cmp.Or(cfg.absence, 30*time.Second)
-	cfg.fs = cmp.Or(cfg.fs, defaultFS)
+	cfg.fs, cfg.sendRate = cmp.Or(cfg.fs, defaultFS), cmp.Or(cfg.sendRate, sendRate)
+	if cfg.StateBytes == nil {
+		cfg.StateBytes = func() int64 { return 0 }
+	}
 	switch {
 	case cfg.Name == "" || cfg.Dir == "":
 		return cfg, errors.New("a store node needs a name and a directory")
@@ -114,6 +125,11 @@ func (cfg Config) withDefaults() (Config, error) {
 			cfg.Heartbeat, cfg.ElectionTimeout)
 	}
 	return cfg, nil
+}
+
+func (cfg Config) freeBytes() (int64, error) {
+	usage, err := cfg.fs.GetDiskUsage(cfg.Dir)
+	return int64(usage.AvailBytes), err
 }
 
 func (cfg Config) tick() time.Duration { return cfg.Heartbeat / ticksPerHeartbeat }
@@ -168,6 +184,10 @@ func rewrite(cfg Config, decide func(log *wal.Log, self Member) (consensus.Write
 	defer func() { err = errors.Join(err, log.Close()) }()
 	w, err := decide(log, self)
 	if err != nil {
+		return err
+	}
+	// What was kept for catching up belongs to the history before this write.
+	if err := os.RemoveAll(cfg.catchUpPath()); err != nil {
 		return err
 	}
 	return log.Write(w)

@@ -1,13 +1,9 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
-	"io"
 	"os"
-	"path/filepath"
 	"strconv"
 	"time"
 
@@ -18,33 +14,18 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/store/replica/wal"
 )
 
-// A snapshot has a connection to itself, so that entries and heartbeats never queue behind it:
+// A build of version 7 can neither fetch nor supply. Between it and this one the leader pushes a snapshot, which starts
+// again after any interruption:
 //
 //	sender    manifest        (file, chunks, checksum)...
 //	receiver           ready                               ready, once it has restored
-const (
-	chunkBytes = 256 << 10
-	// snapshotRate, in bytes a second, leaves the leader's disk and network room for commits. It is several times the
-	// fastest that the log grows.
-	snapshotRate = 128 << 20
-	// syncBytes bounds the receiver's dirty pages, behind which its log's syncs would wait.
-	syncBytes     = 4 << 20
-	snapshotPause = time.Second // after a failure
-)
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+const snapshotPause = time.Second // after a failure
 
 type manifest struct {
 	consensus.Snapshot
 	Files int
 }
-
-type fileHeader struct {
-	Name string
-	Size int64
-}
-
-func (n *Node) snapshotDir(name string) string { return filepath.Join(n.cfg.Dir, "snapshots", name) }
 
 func (n *Node) noteSnapshot(result, peer string, err error) {
 	if err != nil {
@@ -84,13 +65,13 @@ func (n *Node) sendSnapshot(s *session) error {
 		accepted <- expectReady(s.Conn)
 		restored <- expectReady(s.Conn)
 	})
-	dir := n.snapshotDir("to-" + strconv.FormatUint(s.id, 16))
+	dir := n.cfg.catchUpPath("to-" + strconv.FormatUint(s.id, 16))
 	defer func() { _ = os.RemoveAll(dir) }() // The next start clears what is left.
 	index, err := n.machine.Checkpoint(dir)
 	if err != nil {
 		return fmt.Errorf("checkpoint: %w", err)
 	}
-	files, err := os.ReadDir(dir)
+	files, err := listFiles(dir)
 	if err != nil {
 		return err
 	}
@@ -103,49 +84,13 @@ func (n *Node) sendSnapshot(s *session) error {
 	if err := errors.Join(s.Send(kindSnapshot, jsonFrame{m}), <-accepted); err != nil {
 		return fmt.Errorf("the peer declined: %w", err)
 	}
-	out := &chunkWriter{ctx: n.ctx, conn: s.Conn, due: time.Now()}
+	out := n.pace(s.Conn, "copy", func() int { return n.cfg.sendRate })
 	for _, f := range files {
-		if err := sendFile(out, filepath.Join(dir, f.Name())); err != nil {
+		if err := errors.Join(s.Send(kindFile, jsonFrame{f}), sendFile(out, dir, f, 0)); err != nil {
 			return err
 		}
 	}
 	return <-restored
-}
-
-func sendFile(out *chunkWriter, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Close() }() // It was only read.
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if err := out.conn.Send(kindFile, jsonFrame{fileHeader{Name: info.Name(), Size: info.Size()}}); err != nil {
-		return err
-	}
-	sum := crc32.New(castagnoli)
-	if _, err := io.CopyBuffer(io.MultiWriter(sum, out), io.LimitReader(file, info.Size()), make([]byte, chunkBytes)); err != nil {
-		return err
-	}
-	return out.conn.Send(kindChecksum, jsonFrame{sum.Sum32()})
-}
-
-// chunkWriter sends one chunk at a time, at no more than snapshotRate.
-type chunkWriter struct {
-	ctx  context.Context
-	conn *link.Conn
-	due  time.Time
-}
-
-func (w *chunkWriter) Write(chunk []byte) (int, error) {
-	time.Sleep(time.Until(w.due))
-	if late := time.Now().Add(-10 * time.Millisecond); w.due.Before(late) {
-		w.due = late // Time lost to a slow peer earns no burst.
-	}
-	w.due = w.due.Add(time.Duration(len(chunk)) * time.Second / snapshotRate)
-	return len(chunk), errors.Join(w.conn.Send(kindChunk, link.Bytes(chunk)), w.conn.Drain(w.ctx))
 }
 
 func (n *Node) receiveSnapshot(s *session) error {
@@ -162,11 +107,11 @@ func (n *Node) receiveSnapshot(s *session) error {
 	if !wanted {
 		return errors.New("this node is behind its gate, or the sender no longer leads")
 	}
-	dir := n.snapshotDir("incoming")
-	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700), sendReady(s.Conn)); err != nil {
+	dir := n.cfg.catchUpPath("incoming")
+	if err := errors.Join(copyDir(n.cfg.catchUpPath(fetchedDir)).remove(), os.RemoveAll(dir), os.Mkdir(dir, 0o700), sendReady(s.Conn)); err != nil {
 		return err
 	}
-	if err := receiveFiles(s.Conn, dir, m.Files); err != nil {
+	if err := n.receiveFiles(s.Conn, dir, m.Files); err != nil {
 		return errors.Join(err, os.RemoveAll(dir))
 	}
 	// Until the sender closes, only pings come, and they must be read.
@@ -183,53 +128,15 @@ func (n *Node) receiveSnapshot(s *session) error {
 	return err
 }
 
-func receiveFiles(c *link.Conn, dir string, count int) error {
+func (n *Node) receiveFiles(c *link.Conn, dir string, count int) error {
 	for range count {
 		var h fileHeader
 		if err := expect(c, kindFile, &h); err != nil {
 			return err
 		}
-		if !filepath.IsLocal(h.Name) || h.Name != filepath.Base(h.Name) {
-			return fmt.Errorf("%q is not a plain file name", h.Name)
-		}
-		file, err := os.OpenFile(filepath.Join(dir, h.Name), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(receiveFile(c, file, h), file.Close()); err != nil {
+		if err := n.receiveFile(c, dir, h); err != nil {
 			return err
 		}
 	}
 	return wal.SyncDir(vfs.Default, dir)
-}
-
-func receiveFile(c *link.Conn, file *os.File, h fileHeader) error {
-	var sum, want uint32
-	var size, synced int64
-	for size < h.Size {
-		kind, chunk, err := c.Receive()
-		if err != nil {
-			return err
-		}
-		if kind != kindChunk {
-			return unexpected(kind)
-		}
-		if _, err := file.Write(chunk); err != nil {
-			return err
-		}
-		sum = crc32.Update(sum, castagnoli, chunk)
-		if size += int64(len(chunk)); size-synced >= syncBytes {
-			if err := file.Sync(); err != nil {
-				return err
-			}
-			synced = size
-		}
-	}
-	if err := expect(c, kindChecksum, &want); err != nil {
-		return err
-	}
-	if sum != want || size != h.Size {
-		return fmt.Errorf("%s fails its checksum", h.Name)
-	}
-	return file.Sync()
 }

@@ -132,7 +132,7 @@ type Message struct {
 	Backoff *Backoff
 	// Relayed is an Ask or a Report between two nodes that do not reach each other.
 	Relayed *Message `json:",omitempty"`
-	// NeedsSnapshot is for the sender's owner, who sends the machine's state to To: see DescribeSnapshot.
+	// NeedsSnapshot is for the sender's owner, who has To fetch what it lacks, or sends it the machine's state: see DescribeSnapshot.
 	NeedsSnapshot bool
 }
 

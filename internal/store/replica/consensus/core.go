@@ -28,7 +28,8 @@ type Core struct {
 
 	founded bool // as in Status
 
-	offered *Restore // set during ReceiveSnapshot
+	offered    *Restore // set while Raft is given a snapshot
+	unanswered bool     // set while Raft is given what a source sent, of which the leader is not told
 
 	conflict conflict
 	obstacle error // keeps the gate shut for as long as this process runs
@@ -308,7 +309,7 @@ func (c *Core) route(m *pb.Message) {
 		for _, reply := range m.GetResponses() {
 			if raft.IsLocalMsgTarget(reply.GetFrom()) {
 				c.deliver(reply)
-			} else {
+			} else if !c.unanswered {
 				c.noteVote(reply)
 				c.hold(reply)
 			}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // floorPatience is how many election timeouts a leaderless node stays below its floor before it asks for another:
@@ -61,6 +62,7 @@ type barrier struct {
 	asker ID
 	ask   *Ask
 	at    Position
+	since int
 	owed  bool
 }
 
@@ -135,7 +137,7 @@ func (c *Core) onAsk(m Message) {
 	}
 	c.advance()
 	c.reign.barriers = slices.DeleteFunc(barriers, func(b barrier) bool { return b.asker == m.From })
-	c.reign.barriers = append(c.reign.barriers, barrier{asker: m.From, ask: m.Ask, at: c.log.end(), owed: true})
+	c.reign.barriers = append(c.reign.barriers, barrier{asker: m.From, ask: m.Ask, at: c.log.end(), since: c.now, owed: true})
 }
 
 // reportAgain answers the Asks that came before their incarnations were durable. It only saves time.
@@ -171,6 +173,21 @@ func (c *Core) grantFloors() {
 		r.Conflict = theirs.Index >= b.at.Index || ours.Term != 0 && ours != theirs
 		c.send(Message{To: b.asker, Report: r})
 	}
+}
+
+// blocksGate reports whether a barrier waits for a stranded voter, which may in turn wait for the asker, its source. With every voter
+// live, the asker could poll them instead, were there no leader.
+func (c *Core) blocksGate() bool {
+	if !slices.ContainsFunc(c.reign.barriers, func(b barrier) bool { return b.at.Index > c.log.Commit && c.now-b.since > 2*c.timeout() }) {
+		return false
+	}
+	allLive, stranded := true, false
+	c.raft.WithProgress(func(id ID, _ raft.ProgressType, p tracker.Progress) {
+		if id != c.id && !p.IsLearner {
+			allLive, stranded = allLive && c.live(id), stranded || p.State == tracker.StateSnapshot
+		}
+	})
+	return allLive && stranded
 }
 
 func (c *Core) onReport(from Incarnation, r *Report) {

@@ -148,6 +148,8 @@ func (c *Core) tickLeader() {
 		c.noteDeposed()
 		c.urgeElection()
 		c.stepDown()
+	case c.blocksGate():
+		c.stepDown()
 	case c.reign.resigning != "":
 		c.handOver()
 	case c.election.retired:

@@ -50,6 +50,9 @@ type machine struct {
 
 func (c *Core) deposed() bool { return c.machine.term != 0 && !c.leads(c.machine.term) }
 
+// Serving reports whether the machine leads.
+func (c *Core) Serving() bool { return c.machine.term != 0 }
+
 func (c *Core) mustLead() bool {
 	m := &c.machine
 	return m.term == 0 && c.reign.resigning == "" && c.leads(c.log.at(m.applied).Term)

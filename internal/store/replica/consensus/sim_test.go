@@ -152,8 +152,12 @@ func (s *scenario) work() {
 		}
 		if n.awake() && s.chance(0.01) {
 			n.state = n.now
+			n.keepLog()
 			keep := n.now.index - min(n.now.index, s.rand.Uint64N(30))
 			n.do(func(c *Core) { c.Compact(n.Durable(), keep, keep/2) })
+		}
+		if n.awake() && s.fetches && s.chance(0.2) {
+			n.fetch()
 		}
 		if n.awake() && n.term != 0 && s.chance(0.2) {
 			n.propose()
@@ -204,6 +208,7 @@ func simulate(seed uint64, tamper func(*node)) (w *world, failure any) {
 	among := func(values ...float64) float64 { return values[w.rand.IntN(len(values))] }
 	w.tamper, w.loss, w.repeat, w.stall = tamper, among(0, 0, 0.02, 0.2), among(0, 0.05), among(0, 0.001, 0.01)
 	w.netDelay, w.diskDelay = int(among(1, 3, 12)), int(among(1, 4, 30))
+	w.fetches = seed%8 >= 2
 	s := &scenario{world: w, faultRate: among(0.003, 0.01, 0.04)}
 	// A voter that a poll leaves out costs what an old disk does, and any voter may be left out at any time.
 	switch among(0, 0, 1, 1, 1, 2) {
@@ -271,7 +276,7 @@ func TestSimulation(t *testing.T) {
 			failures++
 			t.Errorf("go test ./internal/store/replica/consensus -run 'TestSimulation$' -seed %d -seeds 1\n%v", seed, failure)
 		}
-		for _, key := range []string{"restores", "replacements", "damaged disks", "twins", "twins stopped", "names taken back", "polls without a voter"} {
+		for _, key := range []string{"restores", "runs taken", "copies taken", "copies taken in a later term", "replacements", "damaged disks", "twins", "twins stopped", "names taken back", "polls without a voter"} {
 			total[key] += w.counts[key]
 		}
 		total["entries"] += len(w.history)

@@ -39,6 +39,11 @@ func (c *Core) DescribeSnapshot(index uint64) (Snapshot, error) {
 	if index < max(c.log.Base.Index, c.log.Roster.Index) || index > max(c.log.Commit, c.machine.applied) {
 		return Snapshot{}, fmt.Errorf("the log has no record of the members at index %d", index)
 	}
+	return Snapshot{Term: c.reign.term, At: c.log.at(index), Roster: c.rosterThrough(index), Incarnations: c.log.Incarnations}, nil
+}
+
+// rosterThrough returns the newest committed roster, given that the log is committed up to index.
+func (c *Core) rosterThrough(index uint64) Roster {
 	roster := c.log.Roster
 	for _, e := range c.log.after(c.log.Commit) {
 		if e.GetIndex() <= index && e.GetType() == pb.EntryConfChangeV2 {
@@ -47,7 +52,7 @@ func (c *Core) DescribeSnapshot(index uint64) (Snapshot, error) {
 			}
 		}
 	}
-	return Snapshot{Term: c.reign.term, At: c.log.at(index), Roster: roster, Incarnations: c.log.Incarnations}, nil
+	return roster
 }
 
 // SnapshotSent ends a transfer.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // The states of the restart gate.
@@ -37,12 +38,14 @@ type Status struct {
 	Founded bool
 }
 
-// MemberStatus describes one member. Only a leader knows Match, and a follower hears only from its leader.
+// MemberStatus describes one member. Only a leader knows Match and Stranded, and a follower hears only from its leader.
 type MemberStatus struct {
 	Member
 	Voter bool
 	Match uint64
 	Live  bool
+	// Stranded says that the leader's log no longer holds what it lacks.
+	Stranded bool
 	// Absent says that a gate has done without it, and that it is ignored until it has passed its own.
 	Absent bool
 }
@@ -103,7 +106,7 @@ func (c *Core) Status() Status {
 		}
 		if c.role == raft.StateLeader {
 			p, _ := c.progress(id)
-			m.Match = p.Match
+			m.Match, m.Stranded = p.Match, p.State == tracker.StateSnapshot
 		}
 		s.Members = append(s.Members, m)
 	}

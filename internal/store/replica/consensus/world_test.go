@@ -31,6 +31,9 @@ type point struct{ index, hash uint64 }
 type storage struct {
 	disk  MemDisk
 	state point
+	// kept is the committed log that the disk has dropped, and pinned the copy that it holds for each peer. Neither is changed in place.
+	kept   []Run
+	pinned map[ID]*Restore
 }
 
 // node is one simulated process, and its Machine.
@@ -48,6 +51,7 @@ type node struct {
 	stopped          error
 	// unfiltered is a floor that a test took from the core. The disk counts as damaged until it gets there.
 	unfiltered Position
+	gullible   bool // a test lets it take what was fetched in any term
 	unfenced   bool // a test lets Raft's messages in from any process
 
 	core *Core // nil while it is down
@@ -69,6 +73,7 @@ type packet struct {
 	due      int
 	from, to *node
 	snapshot *Restore
+	supply   *supply
 	closed   bool // not a message: the sender's connection ends
 }
 
@@ -86,7 +91,8 @@ type world struct {
 	oneWay                         bool        // a partition lets packets through from higher sides to lower
 	tamper                         func(*node) // removes a safeguard
 
-	absence int // Config.AbsenceTicks
+	fetches bool // most stranded followers fetch, and are sent no snapshot
+	absence int  // Config.AbsenceTicks
 	// How many names may be damaged at once, and how many of those may have an old disk rather than an empty one.
 	tolerated, toleratedOld int
 	beyondModel             bool
@@ -260,6 +266,7 @@ func (n *node) do(f func(*Core)) {
 func (n *node) sendMessage(m Message) {
 	if !m.NeedsSnapshot {
 		if m.Raft != nil {
+			n.checkAcknowledgement(m)
 			n.w.counts[m.Raft.GetType().String()]++
 		}
 		if n.post(packet{Message: m}); n.w.chance(n.w.repeat) {
@@ -267,7 +274,7 @@ func (n *node) sendMessage(m Message) {
 		}
 		return
 	}
-	if !slices.Contains(n.sendingSnapshotTo, m.To) {
+	if (!n.w.fetches || n.w.chance(0.1)) && !slices.Contains(n.sendingSnapshotTo, m.To) {
 		n.sendingSnapshotTo = append(n.sendingSnapshotTo, m.To)
 	}
 }
@@ -288,6 +295,7 @@ func (n *node) sendSnapshots() {
 func (w *world) deliver(p packet) {
 	from, to := p.from, p.to
 	cut := from.side < to.side || from.side > to.side && !w.oneWay
+	cut = cut && p.supply == nil // A follower may reach a source, and not that source's leader.
 	if to.core == nil || cut || w.chance(w.loss) {
 		return
 	}
@@ -295,6 +303,8 @@ func (w *world) deliver(p packet) {
 		switch {
 		case p.closed:
 			c.Disconnected(p.From)
+		case p.supply != nil:
+			to.take(*p.supply)
 		case p.snapshot != nil:
 			c.ReceiveSnapshot(p.From, *p.snapshot)
 		case to.unfenced && p.Raft != nil:

@@ -3,6 +3,8 @@
 // A segment is a label followed by records. One consensus.Write is one record: it starts on a block boundary, carries
 // the whole State, and is synced before the next begins. So only the last record can be torn, and a bad record with a
 // good one after it is corruption. Segments are filled or recycled ahead of time, which lets a sync write data alone.
+//
+// What the log drops while a peer is away goes on to a Kept.
 package wal
 
 import (
@@ -211,6 +213,10 @@ func (l *Log) Term(index uint64) uint64 {
 func (l *Log) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	return l.entries(lo, hi, maxBytes)
+}
+
+func (l *Log) entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	var entries []*pb.Entry
 	var size uint64
 	for index := lo; index < hi && len(entries) < maxRead; index++ {
