@@ -212,6 +212,10 @@ type Order struct {
 	SkipReason string `json:"skip_reason,omitzero"`
 	// Failure has a Failed order's `reason` and `detail`, and any `revert_data` of up to 2,048 bytes.
 	Failure *Failure `json:"failure,omitzero"`
+	// Story is set once it has fallen due. A listing or a submission's answer may lack it while it is first queued.
+	Story *Story `json:"story,omitzero"`
+	// TriggerReading is a resting stop's last, unless that gave no value. Only a read of that one order shows it.
+	TriggerReading *Reading `json:"trigger_reading,omitzero"`
 	// WouldHaveGone is set if a check of it has passed while it was suspended.
 	WouldHaveGone *Rehearsal `json:"would_have_gone,omitzero"`
 	// UnknownKey means that the key was cancelled while it named no order. If it was mistyped, the order that was meant is still live.

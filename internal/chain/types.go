@@ -199,8 +199,9 @@ type Answer struct {
 	Lowest uint256.Int
 	// GasUsed is that of a view that has a value.
 	GasUsed uint64
-	// Behind means that a trigger was read at an earlier block than the one that was asked about.
-	Behind bool
+	// Behind means that a trigger was read at an earlier block than the one that was asked about. BehindAt is its number.
+	Behind   bool
+	BehindAt uint64
 	// Third means that it was read in turn, and that three or more endpoints share the turns.
 	Third bool
 	// Detail is the decoded revert reason, or what went wrong.

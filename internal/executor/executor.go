@@ -199,6 +199,8 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 		e.look(shard, m.Look)
 	case m.Sift != nil:
 		e.sift(shard, m.Sift)
+	case m.Recall != nil:
+		e.recall(shard, m.Recall)
 	}
 }
 

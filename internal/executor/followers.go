@@ -34,6 +34,8 @@ type followerID struct {
 
 // follower runs one lease on following a chain. It has one observation in flight at a time.
 type follower struct {
+	// core is only for its LastReading.
+	core        atomic.Pointer[follow.Follower]
 	epoch       order.Epoch
 	chain       *chainLink
 	source      source
@@ -214,6 +216,7 @@ func (e *executor) newTriggers(shard int, chainID uint64) {
 
 func (e *executor) follow(ctx context.Context, id followerID, f *follower) {
 	core := follow.New(f.chain.config.Profile, f.source, follow.PartSize)
+	f.core.Store(core)
 	unreadable := e.unreadable.WithLabelValues(strconv.FormatUint(id.chainID, 10), strconv.Itoa(id.shard))
 	defer unreadable.Set(0)
 	for {

@@ -3788,8 +3788,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 39
-	o = append(o, 0xdc, 0x0, 0x27)
+	// array header, size 40
+	o = append(o, 0xdc, 0x0, 0x28)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -3948,6 +3948,15 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Rehearsal.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Rehearsal")
+			return
+		}
+	}
+	if z.Story == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Story.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Story")
 			return
 		}
 	}
@@ -4572,6 +4581,25 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Story = nil
+		} else {
+			if z.Story == nil {
+				z.Story = new(Story)
+			}
+			bts, err = z.Story.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Story")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4661,6 +4689,11 @@ func (z *Order) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Rehearsal.Msgsize()
+	}
+	if z.Story == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Story.Msgsize()
 	}
 	return
 }

@@ -286,6 +286,8 @@ type Order struct {
 	Told          Told
 	// Rehearsal is nil unless it has been checked under a suspension, from version 8.
 	Rehearsal *Rehearsal
+	// Story is set from version 8. See StorySoFar.
+	Story *Story
 }
 
 // Told counts the events that have shown an order in each of its ends. Only an adoption, or a final block's reorg, makes more than one.

@@ -57,11 +57,12 @@ type metrics struct {
 	store *store
 	ended *prometheus.CounterVec
 	wait  prometheus.Histogram
+	stops stopMetrics
 }
 
 func newMetrics(s *store, registry prometheus.Registerer) *metrics {
 	m := &metrics{
-		store: s,
+		store: s, stops: newStopMetrics(registry),
 		ended: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_orders_ended_total", Help: "Orders that ended while this node led.",
 		}, []string{"state", "reason"}),
@@ -83,6 +84,7 @@ func newMetrics(s *store, registry prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) count(changes []ledger.Change) {
+	m.stops.count(changes)
 	confirmed := 0
 	for _, change := range changes {
 		switch o := change.New; {
@@ -131,6 +133,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	for _, c := range slices.DeleteFunc(view.Chains, func(c wire.ChainView) bool { return c.Retired }) {
 		id := strconv.FormatUint(c.Chain.ID, 10)
+		m.stops.expect(id)
 		gauge(chainHalted, flag[c.Chain.Halt != ""], id)
 		gauge(chainHealthy, flag[c.Health == wire.Healthy], id)
 		gauge(chainQueued, float64(c.Queued), id)

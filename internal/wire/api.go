@@ -98,6 +98,8 @@ type Get struct {
 	// Wait, if set, holds the reply until the order reaches or passes that state or Timeout ends.
 	Wait    order.State
 	Timeout time.Duration
+	// Reading asks for the last reading of a resting stop's trigger.
+	Reading bool
 }
 
 // List reads open orders in key order, or those in a State that has ended, newest first. With More, the next page
@@ -185,6 +187,8 @@ type Reply struct {
 	// Generation is the shard's, in the answer to a List. Orders' IDs are used again in the next.
 	Generation uint64
 	Subjects   []SubjectView
+	// Reading answers a Get that asks for it.
+	Reading *LastReading
 }
 
 // Problem is why a whole request has no answer.

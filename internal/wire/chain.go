@@ -280,4 +280,6 @@ type Reading struct {
 	Value uint256.Int
 	// Updated is as in the Watch that was read.
 	Updated bool
+	// Block, unless zero, is another than the observation's, at which the sweep read it.
+	Block uint64
 }

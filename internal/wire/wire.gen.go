@@ -3784,8 +3784,8 @@ func (z *Fingerprint) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Get) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendString(o, z.Key)
 	o, err = z.Wait.MarshalMsg(o)
 	if err != nil {
@@ -3793,6 +3793,7 @@ func (z *Get) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendDuration(o, z.Timeout)
+	o = msgp.AppendBool(o, z.Reading)
 	return
 }
 
@@ -3829,6 +3830,14 @@ func (z *Get) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Reading, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reading")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3843,7 +3852,7 @@ func (z *Get) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Get) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Wait.Msgsize() + msgp.DurationSize
+	s = 1 + msgp.StringPrefixSize + len(z.Key) + z.Wait.Msgsize() + msgp.DurationSize + msgp.BoolSize
 	return
 }
 
@@ -5309,6 +5318,72 @@ func (z *LaneWindow) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *LastReading) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = (*packedAmount)(&z.Value).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Value")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendDuration(o, z.Age)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LastReading) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAmount)(&z.Value).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LastReading) Msgsize() (s int) {
+	s = 1 + (*packedAmount)(&z.Value).Msgsize() + msgp.Uint64Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Leader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -6594,8 +6669,8 @@ func (z *MemberReceipt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 28
-	o = append(o, 0xdc, 0x0, 0x1c)
+	// array header, size 29
+	o = append(o, 0xdc, 0x0, 0x1d)
 	if z.Request == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -6840,6 +6915,15 @@ func (z *Message) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Sifted.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Sifted")
+			return
+		}
+	}
+	if z.Recall == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Recall.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Recall")
 			return
 		}
 	}
@@ -7504,6 +7588,25 @@ func (z *Message) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Recall = nil
+		} else {
+			if z.Recall == nil {
+				z.Recall = new(Recall)
+			}
+			bts, err = z.Recall.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Recall")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -7656,6 +7759,11 @@ func (z *Message) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Sifted.Msgsize()
+	}
+	if z.Recall == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Recall.Msgsize()
 	}
 	return
 }
@@ -7997,19 +8105,11 @@ func (z *Observation) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Readings)))
 	for za0004 := range z.Readings {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = (*packedHash)(&z.Readings[za0004].Probe).MarshalMsg(o)
+		o, err = z.Readings[za0004].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Readings", za0004, "Probe")
+			err = msgp.WrapError(err, "Readings", za0004)
 			return
 		}
-		o, err = (*packedAmount)(&z.Readings[za0004].Value).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Readings", za0004, "Value")
-			return
-		}
-		o = msgp.AppendBool(o, z.Readings[za0004].Updated)
 	}
 	o = msgp.AppendBool(o, z.Compared)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Unreadable)))
@@ -8305,44 +8405,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Readings = make([]Reading, zb0005)
 		}
 		for za0004 := range z.Readings {
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Readings[za0004].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Readings", za0004)
 				return
-			}
-			for zb0006 > 0 {
-				bts, err = (*packedHash)(&z.Readings[za0004].Probe).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Readings", za0004, "Probe")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				bts, err = (*packedAmount)(&z.Readings[za0004].Value).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Readings", za0004, "Value")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				z.Readings[za0004].Updated, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Readings", za0004, "Updated")
-					return
-				}
-				if zb0006--; zb0006 == 0 {
-					break
-				}
-				for ; zb0006 > 0; zb0006-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -8356,35 +8422,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unreadable")
 			return
 		}
-		if zb0007 > z120873c7limitArrays {
+		if zb0006 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Unreadable) >= int(zb0007) {
-			z.Unreadable = (z.Unreadable)[:zb0007]
+		if cap(z.Unreadable) >= int(zb0006) {
+			z.Unreadable = (z.Unreadable)[:zb0006]
 		} else {
-			z.Unreadable = make([]Unreadable, zb0007)
+			z.Unreadable = make([]Unreadable, zb0006)
 		}
 		for za0005 := range z.Unreadable {
-			var zb0008 uint32
-			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0007 uint32
+			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Unreadable", za0005)
 				return
 			}
-			for zb0008 > 0 {
+			for zb0007 > 0 {
 				bts, err = (*packedHash)(&z.Unreadable[za0005].Probe).UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Probe")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Unreadable[za0005].Detail, bts, err = msgp.ReadStringBytes(bts)
@@ -8392,7 +8458,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Detail")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
 				z.Unreadable[za0005].Unfed, bts, err = msgp.ReadBoolBytes(bts)
@@ -8400,10 +8466,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Unreadable", za0005, "Unfed")
 					return
 				}
-				if zb0008--; zb0008 == 0 {
+				if zb0007--; zb0007 == 0 {
 					break
 				}
-				for ; zb0008 > 0; zb0008-- {
+				for ; zb0007 > 0; zb0007-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8431,35 +8497,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0009 uint32
-		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Agreed")
 			return
 		}
-		if zb0009 > z120873c7limitArrays {
+		if zb0008 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Agreed) >= int(zb0009) {
-			z.Agreed = (z.Agreed)[:zb0009]
+		if cap(z.Agreed) >= int(zb0008) {
+			z.Agreed = (z.Agreed)[:zb0008]
 		} else {
-			z.Agreed = make([]AgreedBlock, zb0009)
+			z.Agreed = make([]AgreedBlock, zb0008)
 		}
 		for za0006 := range z.Agreed {
-			var zb0010 uint32
-			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Agreed", za0006)
 				return
 			}
-			for zb0010 > 0 {
+			for zb0009 > 0 {
 				bts, err = z.Agreed[za0006].Ref.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Agreed", za0006, "Ref")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
 				bts, err = (*packedHash)(&z.Agreed[za0006].Digest).UnmarshalMsg(bts)
@@ -8467,7 +8533,7 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Agreed", za0006, "Digest")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
 				z.Agreed[za0006].Reached, bts, err = msgp.ReadUint64Bytes(bts)
@@ -8475,10 +8541,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Agreed", za0006, "Reached")
 					return
 				}
-				if zb0010--; zb0010 == 0 {
+				if zb0009--; zb0009 == 0 {
 					break
 				}
-				for ; zb0010 > 0; zb0010-- {
+				for ; zb0009 > 0; zb0009-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8500,35 +8566,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Nonces == nil {
 				z.Nonces = new(Nonces)
 			}
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Nonces")
 				return
 			}
-			for zb0011 > 0 {
+			for zb0010 > 0 {
 				bts, err = z.Nonces.At.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", "At")
 					return
 				}
-				if zb0011--; zb0011 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Nonces", "Slots")
 					return
 				}
-				if zb0012 > z120873c7limitArrays {
+				if zb0011 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Nonces.Slots) >= int(zb0012) {
-					z.Nonces.Slots = (z.Nonces.Slots)[:zb0012]
+				if cap(z.Nonces.Slots) >= int(zb0011) {
+					z.Nonces.Slots = (z.Nonces.Slots)[:zb0011]
 				} else {
-					z.Nonces.Slots = make([]order.Slot, zb0012)
+					z.Nonces.Slots = make([]order.Slot, zb0011)
 				}
 				for za0007 := range z.Nonces.Slots {
 					bts, err = z.Nonces.Slots[za0007].UnmarshalMsg(bts)
@@ -8537,10 +8603,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0011--; zb0011 == 0 {
+				if zb0010--; zb0010 == 0 {
 					break
 				}
-				for ; zb0011 > 0; zb0011-- {
+				for ; zb0010 > 0; zb0010-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8562,35 +8628,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Base == nil {
 				z.Base = new(Nonces)
 			}
-			var zb0013 uint32
-			zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Base")
 				return
 			}
-			for zb0013 > 0 {
+			for zb0012 > 0 {
 				bts, err = z.Base.At.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Base", "At")
 					return
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
-				var zb0014 uint32
-				zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0013 uint32
+				zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Base", "Slots")
 					return
 				}
-				if zb0014 > z120873c7limitArrays {
+				if zb0013 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Base.Slots) >= int(zb0014) {
-					z.Base.Slots = (z.Base.Slots)[:zb0014]
+				if cap(z.Base.Slots) >= int(zb0013) {
+					z.Base.Slots = (z.Base.Slots)[:zb0013]
 				} else {
-					z.Base.Slots = make([]order.Slot, zb0014)
+					z.Base.Slots = make([]order.Slot, zb0013)
 				}
 				for za0008 := range z.Base.Slots {
 					bts, err = z.Base.Slots[za0008].UnmarshalMsg(bts)
@@ -8599,10 +8665,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0013--; zb0013 == 0 {
+				if zb0012--; zb0012 == 0 {
 					break
 				}
-				for ; zb0013 > 0; zb0013-- {
+				for ; zb0012 > 0; zb0012-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8614,20 +8680,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0015 uint32
-		zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0014 uint32
+		zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Loads")
 			return
 		}
-		if zb0015 > z120873c7limitArrays {
+		if zb0014 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Loads) >= int(zb0015) {
-			z.Loads = (z.Loads)[:zb0015]
+		if cap(z.Loads) >= int(zb0014) {
+			z.Loads = (z.Loads)[:zb0014]
 		} else {
-			z.Loads = make([]Load, zb0015)
+			z.Loads = make([]Load, zb0014)
 		}
 		for za0009 := range z.Loads {
 			bts, err = z.Loads[za0009].UnmarshalMsg(bts)
@@ -8668,19 +8734,19 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Leap == nil {
 				z.Leap = new(Leap)
 			}
-			var zb0016 uint32
-			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Leap")
 				return
 			}
-			for zb0016 > 0 {
+			for zb0015 > 0 {
 				bts, err = z.Leap.To.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Leap", "To")
 					return
 				}
-				if zb0016--; zb0016 == 0 {
+				if zb0015--; zb0015 == 0 {
 					break
 				}
 				bts, err = z.Leap.Final.UnmarshalMsg(bts)
@@ -8688,10 +8754,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Leap", "Final")
 					return
 				}
-				if zb0016--; zb0016 == 0 {
+				if zb0015--; zb0015 == 0 {
 					break
 				}
-				for ; zb0016 > 0; zb0016-- {
+				for ; zb0015 > 0; zb0015-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8711,20 +8777,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0017 uint32
-		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0016 uint32
+		zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Covers")
 			return
 		}
-		if zb0017 > z120873c7limitArrays {
+		if zb0016 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Covers) >= int(zb0017) {
-			z.Covers = (z.Covers)[:zb0017]
+		if cap(z.Covers) >= int(zb0016) {
+			z.Covers = (z.Covers)[:zb0016]
 		} else {
-			z.Covers = make([]Cover, zb0017)
+			z.Covers = make([]Cover, zb0016)
 		}
 		for za0010 := range z.Covers {
 			bts, err = z.Covers[za0010].UnmarshalMsg(bts)
@@ -8744,20 +8810,20 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0018 uint32
-		zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0017 uint32
+		zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Unheard")
 			return
 		}
-		if zb0018 > z120873c7limitArrays {
+		if zb0017 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Unheard) >= int(zb0018) {
-			z.Unheard = (z.Unheard)[:zb0018]
+		if cap(z.Unheard) >= int(zb0017) {
+			z.Unheard = (z.Unheard)[:zb0017]
 		} else {
-			z.Unheard = make([]int, zb0018)
+			z.Unheard = make([]int, zb0017)
 		}
 		for za0011 := range z.Unheard {
 			z.Unheard[za0011], bts, err = msgp.ReadIntBytes(bts)
@@ -8779,35 +8845,35 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Balances == nil {
 				z.Balances = new(Balances)
 			}
-			var zb0019 uint32
-			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Balances")
 				return
 			}
-			for zb0019 > 0 {
+			for zb0018 > 0 {
 				bts, err = z.Balances.At.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Balances", "At")
 					return
 				}
-				if zb0019--; zb0019 == 0 {
+				if zb0018--; zb0018 == 0 {
 					break
 				}
-				var zb0020 uint32
-				zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Balances", "Accounts")
 					return
 				}
-				if zb0020 > z120873c7limitArrays {
+				if zb0019 > z120873c7limitArrays {
 					err = msgp.ErrLimitExceeded
 					return
 				}
-				if cap(z.Balances.Accounts) >= int(zb0020) {
-					z.Balances.Accounts = (z.Balances.Accounts)[:zb0020]
+				if cap(z.Balances.Accounts) >= int(zb0019) {
+					z.Balances.Accounts = (z.Balances.Accounts)[:zb0019]
 				} else {
-					z.Balances.Accounts = make([]Account, zb0020)
+					z.Balances.Accounts = make([]Account, zb0019)
 				}
 				for za0012 := range z.Balances.Accounts {
 					bts, err = z.Balances.Accounts[za0012].UnmarshalMsg(bts)
@@ -8816,10 +8882,10 @@ func (z *Observation) UnmarshalMsg(bts []byte) (o []byte, err error) {
 						return
 					}
 				}
-				if zb0019--; zb0019 == 0 {
+				if zb0018--; zb0018 == 0 {
 					break
 				}
-				for ; zb0019 > 0; zb0019-- {
+				for ; zb0018 > 0; zb0018-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -8883,7 +8949,7 @@ func (z *Observation) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0004 := range z.Readings {
-		s += 1 + (*packedHash)(&z.Readings[za0004].Probe).Msgsize() + (*packedAmount)(&z.Readings[za0004].Value).Msgsize() + msgp.BoolSize
+		s += z.Readings[za0004].Msgsize()
 	}
 	s += msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0005 := range z.Unreadable {
@@ -11266,8 +11332,8 @@ func (z *Reach) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = (*packedHash)(&z.Probe).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
@@ -11279,6 +11345,7 @@ func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Updated)
+	o = msgp.AppendUint64(o, z.Block)
 	return
 }
 
@@ -11315,6 +11382,14 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11329,7 +11404,7 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reading) Msgsize() (s int) {
-	s = 1 + (*packedHash)(&z.Probe).Msgsize() + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize
+	s = 1 + (*packedHash)(&z.Probe).Msgsize() + (*packedAmount)(&z.Value).Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -11605,6 +11680,152 @@ func (z *Ready) Msgsize() (s int) {
 		s += z.Stall.Msgsize()
 	}
 	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + msgp.StringPrefixSize + len(z.GuardTrouble) + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Recall) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint64(o, z.ChainID)
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Number)
+	o, err = (*packedHash)(&z.Watch).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Watch")
+		return
+	}
+	if z.Found == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = (*packedAmount)(&z.Found.Value).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Found", "Value")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Found.Block)
+		o = msgp.AppendDuration(o, z.Found.Age)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Recall) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.ChainID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ChainID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Number, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Number")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedHash)(&z.Watch).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Watch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Found = nil
+		} else {
+			if z.Found == nil {
+				z.Found = new(LastReading)
+			}
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Found")
+				return
+			}
+			for zb0002 > 0 {
+				bts, err = (*packedAmount)(&z.Found.Value).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Found", "Value")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Found.Block, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Found", "Block")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Found.Age, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Found", "Age")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Recall) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + (*packedHash)(&z.Watch).Msgsize()
+	if z.Found == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + (*packedAmount)(&z.Found.Value).Msgsize() + msgp.Uint64Size + msgp.DurationSize
+	}
 	return
 }
 
@@ -13382,8 +13603,8 @@ func (z *Replaced) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint64(o, z.ID)
 	o = msgp.AppendUint8(o, uint8(z.Problem))
 	o = msgp.AppendString(o, z.Detail)
@@ -13460,6 +13681,19 @@ func (z *Reply) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Subjects", za0005)
 			return
 		}
+	}
+	if z.Reading == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = (*packedAmount)(&z.Reading.Value).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Reading", "Value")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Reading.Block)
+		o = msgp.AppendDuration(o, z.Reading.Age)
 	}
 	return
 }
@@ -13745,6 +13979,59 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Reading = nil
+		} else {
+			if z.Reading == nil {
+				z.Reading = new(LastReading)
+			}
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Reading")
+				return
+			}
+			for zb0010 > 0 {
+				bts, err = (*packedAmount)(&z.Reading.Value).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reading", "Value")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Reading.Block, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reading", "Block")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				z.Reading.Age, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Reading", "Age")
+					return
+				}
+				if zb0010--; zb0010 == 0 {
+					break
+				}
+				for ; zb0010 > 0; zb0010-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -13759,7 +14046,7 @@ func (z *Reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Reply) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Detail) + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint64Size + msgp.Uint8Size + msgp.StringPrefixSize + len(z.Detail) + msgp.ArrayHeaderSize
 	for za0001 := range z.Results {
 		s += 1 + msgp.Uint8Size + z.Results[za0001].Order.Msgsize()
 	}
@@ -13794,6 +14081,11 @@ func (z *Reply) Msgsize() (s int) {
 	s += msgp.StringPrefixSize + len(z.Last) + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0005 := range z.Subjects {
 		s += z.Subjects[za0005].Msgsize()
+	}
+	if z.Reading == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + (*packedAmount)(&z.Reading.Value).Msgsize() + msgp.Uint64Size + msgp.DurationSize
 	}
 	return
 }
@@ -14155,15 +14447,11 @@ func (z *Request) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Get == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Get.Key)
-		o, err = z.Get.Wait.MarshalMsg(o)
+		o, err = z.Get.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Get", "Wait")
+			err = msgp.WrapError(err, "Get")
 			return
 		}
-		o = msgp.AppendDuration(o, z.Get.Timeout)
 	}
 	if z.List == nil {
 		o = msgp.AppendNil(o)
@@ -14392,44 +14680,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Get == nil {
 				z.Get = new(Get)
 			}
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Get.UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Get")
 				return
-			}
-			for zb0004 > 0 {
-				z.Get.Key, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Get", "Key")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				bts, err = z.Get.Wait.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Get", "Wait")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				z.Get.Timeout, bts, err = msgp.ReadDurationBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Get", "Timeout")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
-				for ; zb0004 > 0; zb0004-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -14464,19 +14718,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Slots == nil {
 				z.Slots = new(Slots)
 			}
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Slots")
 				return
 			}
-			for zb0005 > 0 {
+			for zb0004 > 0 {
 				bts, err = z.Slots.From.UnmarshalMsg(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Slots", "From")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Slots.Limit, bts, err = msgp.ReadIntBytes(bts)
@@ -14484,10 +14738,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Slots", "Limit")
 					return
 				}
-				if zb0005--; zb0005 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0005 > 0; zb0005-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -14509,19 +14763,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Events == nil {
 				z.Events = new(Events)
 			}
-			var zb0006 uint32
-			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Events")
 				return
 			}
-			for zb0006 > 0 {
+			for zb0005 > 0 {
 				z.Events.After, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Events", "After")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.Events.Limit, bts, err = msgp.ReadIntBytes(bts)
@@ -14529,7 +14783,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Events", "Limit")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
 				z.Events.Timeout, bts, err = msgp.ReadDurationBytes(bts)
@@ -14537,10 +14791,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Events", "Timeout")
 					return
 				}
-				if zb0006--; zb0006 == 0 {
+				if zb0005--; zb0005 == 0 {
 					break
 				}
-				for ; zb0006 > 0; zb0006-- {
+				for ; zb0005 > 0; zb0005-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -14598,20 +14852,20 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Attempts")
 			return
 		}
-		if zb0007 > z120873c7limitArrays {
+		if zb0006 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Attempts) >= int(zb0007) {
-			z.Attempts = (z.Attempts)[:zb0007]
+		if cap(z.Attempts) >= int(zb0006) {
+			z.Attempts = (z.Attempts)[:zb0006]
 		} else {
-			z.Attempts = make([]order.Slot, zb0007)
+			z.Attempts = make([]order.Slot, zb0006)
 		}
 		for za0003 := range z.Attempts {
 			bts, err = z.Attempts[za0003].UnmarshalMsg(bts)
@@ -14716,13 +14970,13 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			break
 		}
 		{
-			var zb0008 uint8
-			zb0008, bts, err = msgp.ReadUint8Bytes(bts)
+			var zb0007 uint8
+			zb0007, bts, err = msgp.ReadUint8Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Audience")
 				return
 			}
-			z.Audience = Audience(zb0008)
+			z.Audience = Audience(zb0007)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -14813,19 +15067,19 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			if z.Lift == nil {
 				z.Lift = new(Lift)
 			}
-			var zb0009 uint32
-			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lift")
 				return
 			}
-			for zb0009 > 0 {
+			for zb0008 > 0 {
 				z.Lift.Name, bts, err = msgp.ReadStringBytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Lift", "Name")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Lift.SetIn, bts, err = msgp.ReadUint64Bytes(bts)
@@ -14833,7 +15087,7 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Lift", "SetIn")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
 				z.Lift.Cancel, bts, err = msgp.ReadBoolBytes(bts)
@@ -14841,10 +15095,10 @@ func (z *Request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Lift", "Cancel")
 					return
 				}
-				if zb0009--; zb0009 == 0 {
+				if zb0008--; zb0008 == 0 {
 					break
 				}
-				for ; zb0009 > 0; zb0009-- {
+				for ; zb0008 > 0; zb0008-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -14908,7 +15162,7 @@ func (z *Request) Msgsize() (s int) {
 	if z.Get == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.StringPrefixSize + len(z.Get.Key) + z.Get.Wait.Msgsize() + msgp.DurationSize
+		s += z.Get.Msgsize()
 	}
 	if z.List == nil {
 		s += msgp.NilSize

@@ -88,6 +88,7 @@ type Message struct {
 	// From the leader to a chain's follower, and back.
 	Sift   *Sift
 	Sifted *Sifted
+	Recall *Recall
 }
 
 // Member is a voter of a shard.

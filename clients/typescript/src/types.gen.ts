@@ -209,6 +209,64 @@ export interface Failure {
 }
 
 /**
+ * How long an order has waited for one cause.
+ */
+export interface Wait {
+  /**
+   * `cause` is "pause", "suspension", "policy", "sibling", "failing_check", "trigger", "source", "endpoints", "quota", "fees", "funds", "no_lane", "no_verdict", "room", "signing", "stuck_lane", "block", "earlier_try", "reorg" or "unknown". Expect others.
+   */
+  cause: string;
+  ms: number;
+}
+
+/**
+ * Says where an order's time went, from when it first fell due until a block took it.
+ */
+export interface Story {
+  /**
+   * `dueAt` is when a stop first fired, or when any other order first joined the queue.
+   */
+  dueAt: Date;
+  /**
+   * `firedBlock` is the block whose reading first fired a stop.
+   */
+  firedBlock?: bigint;
+  /**
+   * `firedValue` is that reading.
+   */
+  firedValue?: bigint;
+  /**
+   * `firedRevision` is the revision that it fired, if the stop has been revised since.
+   */
+  firedRevision?: number;
+  /**
+   * `unreadMs` is for how long no trigger on its chain had been read until shortly before, as in an outage. The stop may have fired that much late.
+   */
+  unreadMs?: number;
+  /**
+   * `failedChecks` counts the checks that failed. The bulk readings of a blocked stop are not among them.
+   */
+  failedChecks: number;
+  /**
+   * `includedAt` is when the block with its current try was made, to within a second.
+   */
+  includedAt?: Date;
+  /**
+   * `waits` are totals, one for each cause that it has met. They add up to the time from `dueAt` to `includedAt`, or to its end if it was not mined. Only a read of that one order includes a wait that is still going on.
+   */
+  waits: Wait[];
+}
+
+/**
+ * What a trigger's call last gave.
+ */
+export interface Reading {
+  value: bigint;
+  blockNumber: bigint;
+  at: Date;
+}
+
+/**
  * When an order's check first passed under its latest suspension.
  */
 export interface Rehearsal {
@@ -472,6 +530,14 @@ export interface Order {
    * `failure` has a `failed` order's `reason` and `detail`, and any `revertData` of up to 2,048 bytes.
    */
   failure?: Failure;
+  /**
+   * `story` is set once it has fallen due. A listing or a submission's answer may lack it while it is first queued.
+   */
+  story?: Story;
+  /**
+   * `triggerReading` is a resting stop's last, unless that gave no value. Only a read of that one order shows it.
+   */
+  triggerReading?: Reading;
   /**
    * `wouldHaveGone` is set if a check of it has passed while it was suspended.
    */

@@ -358,7 +358,9 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 				r.splits = append(r.splits, split{i, passing})
 			}
 		}
-		answers[i].Behind, answers[i].Third = r.behind, r.third
+		if answers[i].Behind, answers[i].Third = r.behind, r.third; r.behind {
+			answers[i].BehindAt = first.block.Number
+		}
 	}
 	if len(r.Parts) == 1 {
 		return
@@ -370,7 +372,7 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 		case !r.decides(i):
 		case r.purpose == Watch:
 			answers[i] = before
-			answers[i].Behind = true
+			answers[i].Behind, answers[i].BehindAt = true, second.block.Number
 		case r.queries[i].Kind == chain.Simulate && (before.Status == chain.Unknown || answers[i].Limit != 0):
 			answers[i] = before
 		default:

@@ -110,6 +110,7 @@ func Order(w io.Writer, o *client.Order) error {
 		}
 		t.field("accepted", o.AcceptedAt)
 		t.field("expires", o.Deadline)
+		t.story(o)
 		t.field("ended", o.EndedAt)
 		if o.Signer != (common.Address{}) {
 			t.field("signer", o.Signer)

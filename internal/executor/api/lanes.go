@@ -146,7 +146,7 @@ func (s *server) journal(x *exchange) *client.Problem {
 	if reply.More && len(rows) > 0 {
 		next = &after.Nonce
 	}
-	sendPage(x, "slots", rows, next)
+	s.sendPage(x, "slots", rows, next)
 	return nil
 }
 

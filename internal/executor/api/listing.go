@@ -37,7 +37,7 @@ func (s *server) list(x *exchange) *client.Problem {
 	pages, refusal := s.readPages(x, list, make(cursor, len(s.Store.Shards)))
 	if refusal == nil {
 		orders, next := mergePages(pages, limit)
-		sendPage(x, "orders", orders, next, pages...)
+		s.sendPage(x, "orders", orders, next, pages...)
 	}
 	return refusal
 }
@@ -72,12 +72,12 @@ func (s *server) readPages(x *exchange, list wire.List, before cursor) ([]*wire.
 	})...)
 }
 
-func sendPage(x *exchange, name string, orders []*order.Order, next any, from ...*wire.Reply) {
+func (s *server) sendPage(x *exchange, name string, orders []*order.Order, next any, from ...*wire.Reply) {
 	tail := appendValue([]byte(`,"next":`), next)
 	if slices.ContainsFunc(from, incomplete) {
 		tail = append(tail, `,"recovering":true`...)
 	}
-	sendList(x, name, orders, appendOrder, string(tail))
+	sendList(x, name, orders, func(b []byte, o *order.Order) []byte { return appendOrder(b, s.withErrorsSpelt(o)) }, string(tail))
 }
 
 func incomplete(page *wire.Reply) bool { return page != nil && page.Detail == wire.Incomplete }
@@ -123,7 +123,7 @@ func (s *server) listEnded(x *exchange, list wire.List) *client.Problem {
 	if slices.Max(before) > 0 {
 		next = new(before.encode(salt))
 	}
-	sendPage(x, "orders", orders, next, pages...)
+	s.sendPage(x, "orders", orders, next, pages...)
 	return nil
 }
 

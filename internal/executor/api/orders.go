@@ -52,21 +52,24 @@ func (s *server) get(x *exchange) *client.Problem {
 	}
 	defer quota.give(1)
 
-	reply, refusal := s.await(x, s.Store.Owner(key), wire.Get{Key: key, Wait: state, Timeout: timeout})
+	reply, refusal := s.await(x, s.Store.Owner(key), wire.Get{Key: key, Wait: state, Timeout: timeout, Reading: timeout == 0})
 	if refusal != nil {
 		return refusal
 	}
 	if len(reply.Orders) == 0 {
 		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
 	}
-	o := x.withoutOthersKeys(reply.Orders[0].Order())
+	o := s.withErrorsSpelt(x.withoutOthersKeys(reply.Orders[0].Order()))
 	if include != "" && o.Inclusion != nil && o.Inclusion.Outcome != order.TakenByOutsideTx {
 		return s.sendWithLogs(x, o)
 	}
 	if nonceWasTaken(o) && s.isUnhalted(x, o) {
 		return s.sendExplained(x, key)
 	}
-	x.send(http.StatusOK, jsonType, func(b []byte) []byte { return appendPlace(appendOrder(b, o), reply.Place, time.Now()) })
+	x.send(http.StatusOK, jsonType, func(b []byte) []byte {
+		now := time.Now()
+		return appendReading(appendPlace(appendOrder(b, o), reply.Place, now), o, reply.Reading, now)
+	})
 	return nil
 }
 
@@ -147,7 +150,7 @@ func (x *exchange) wait() (order.State, time.Duration, *client.Problem) {
 // await reads an order, once it has come far enough or the time is up.
 func (s *server) await(x *exchange, shard *storeclient.Shard, get wire.Get) (*wire.Reply, *client.Problem) {
 	look := func() (*wire.Reply, *client.Problem) {
-		return read(x.request.Context(), shard, wire.Request{Get: &wire.Get{Key: get.Key}, By: x.reader()})
+		return read(x.request.Context(), shard, wire.Request{Get: &wire.Get{Key: get.Key, Reading: get.Reading}, By: x.reader()})
 	}
 	if get.Timeout == 0 {
 		return look()
@@ -208,7 +211,7 @@ func (s *server) sendByHash(x *exchange, text string) *client.Problem {
 	if !x.mayUse(found.Spec.Key) {
 		return x.confined("hash")
 	}
-	x.sendOrder(http.StatusOK, found)
+	x.sendOrder(http.StatusOK, s.withErrorsSpelt(found))
 	return nil
 }
 

@@ -140,6 +140,7 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	case !saved.CancelledInAdvance():
 		o.spec(saved.Spec)
 	}
+	o.story(saved)
 	o.tries(saved)
 	if saved.FeeIncomplete {
 		o.raw("fee_incomplete", "true")

@@ -215,6 +215,9 @@ func (s *server) chainOf(id uint64, overviews []*wire.Overview) client.Chain {
 			market, newest = view.Queue, chain.Cursor.Number
 		}
 	}
+	for i := range blocked {
+		blocked[i].Failure = s.speller(id).failure(blocked[i].Failure)
+	}
 	merged.Blocked = blockedOf(blocked)
 	merged.Queue.DrainMS = views.timeToDrain().Milliseconds()
 	mode, set := views.limits()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -49,6 +50,8 @@ func newSet[K cmp.Ordered](key func(*probe) K) *probeSet {
 func byDistance(one *probe) float64 { return one.distance }
 
 type book struct {
+	// shown is held for each change of byDigest and of a probe's value, since LastReading may run at any time.
+	shown    *sync.Mutex
 	byDigest map[common.Hash]*probe
 	// nearest and oldest hold every probe. valueless holds those that the sweep could not read.
 	nearest, oldest, shared, valueless *probeSet
@@ -89,8 +92,8 @@ func newProbes(viewGas uint32) probes {
 	return probes{
 		viewGas: viewGas, sweep: newSweep(),
 		book: book{
-			byDigest: map[common.Hash]*probe{},
-			nearest:  newSet(byDistance), oldest: newSet(func(one *probe) time.Duration { return one.answeredAt }),
+			shown: new(sync.Mutex), byDigest: map[common.Hash]*probe{},
+			nearest: newSet(byDistance), oldest: newSet(func(one *probe) time.Duration { return one.answeredAt }),
 			shared: newSet(func(one *probe) int { return -one.orders }), valueless: newSet(func(*probe) int { return 0 }),
 		},
 	}
@@ -145,7 +148,9 @@ func (p *probes) watch(w *wire.Watch, submitted bool) {
 			one.answeredAt = 0
 		}
 		one.presumedNear = p.shortlisted[digest]
+		p.shown.Lock()
 		p.byDigest[name], p.unread = one, true
+		p.shown.Unlock()
 		p.oldest.Set(one)
 		p.nearest.Set(one)
 	}
@@ -166,7 +171,9 @@ func (p *probes) watch(w *wire.Watch, submitted bool) {
 }
 
 func (p *probes) remove(one *probe) {
+	p.shown.Lock()
 	delete(p.byDigest, wire.WatchName(one.digest, one.updated))
+	p.shown.Unlock()
 	for _, set := range []*probeSet{p.nearest, p.oldest, p.shared, p.valueless} {
 		set.Delete(one)
 	}
@@ -224,13 +231,16 @@ func (p *probes) heardOf(one *probe, at time.Duration) {
 	p.oldest.Set(one)
 }
 
-// takeAnswer notes a probe's value, or its lack of one.
-func (p *probes) takeAnswer(one *probe, answer *chain.Answer) {
+// takeAnswer notes a probe's value at a block, or its lack of one.
+func (p *probes) takeAnswer(one *probe, answer *chain.Answer, block uint64) {
 	value, lack := one.valueOf(answer)
+	p.shown.Lock()
+	defer p.shown.Unlock()
 	if one.lack = lack; lack == nil {
+		one.valueIn, one.valueAt = cmp.Or(answer.BehindAt, block), p.now
 		p.setValue(one, &value)
 	} else {
-		one.presumedNear = false
+		one.presumedNear, one.valueIn = false, 0
 		p.rank(one)
 	}
 }

@@ -80,6 +80,9 @@ type probe struct {
 	value         uint256.Int
 	distance      float64
 	valued, holds bool
+	// valueIn is the block of its last answer, if that was a value. It came at valueAt.
+	valueIn uint64
+	valueAt time.Duration
 	// presumedNear means that it was on the shortlist, and has had no answer yet.
 	presumedNear bool
 	// lack, unless nil, is why its last answer had no value. That answer was last known to be current at answeredAt.
@@ -200,7 +203,7 @@ func (p *probes) takeNear(one *probe, answer *chain.Answer, seen *wire.Observati
 	one.answered(len(p.byDigest))
 	p.lastNear.read++
 	p.heardOf(one, p.now)
-	p.takeAnswer(one, answer)
+	p.takeAnswer(one, answer, seen.At.Number)
 	one.report(seen)
 	one.keep(answer, seen.At, false, p.now)
 	p.prompt = append(p.prompt, one)
@@ -300,9 +303,13 @@ func (one *probe) valueOf(answer *chain.Answer) (uint256.Int, *wire.Unreadable) 
 func (one *probe) report(seen *wire.Observation) {
 	if one.lack != nil {
 		seen.Unreadable = append(seen.Unreadable, *one.lack)
-	} else {
-		seen.Readings = append(seen.Readings, wire.Reading{Probe: one.digest, Value: one.value, Updated: one.updated})
+		return
 	}
+	reading := wire.Reading{Probe: one.digest, Value: one.value, Updated: one.updated}
+	if one.valueIn != seen.At.Number {
+		reading.Block = one.valueIn
+	}
+	seen.Readings = append(seen.Readings, reading)
 }
 
 func (one *probe) reportUnreadable(why string, seen *wire.Observation) {

@@ -195,7 +195,7 @@ func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *w
 	}
 	one.turn++
 	p.heardOf(one, read.began)
-	p.takeAnswer(one, answer)
+	p.takeAnswer(one, answer, read.at.Number)
 	lack := one.lack
 	if lack != nil {
 		p.valueless.Set(one)

@@ -105,23 +105,28 @@ func (f *chainFacts) health(data []byte, at place) common.Hash {
 	return common.BigToHash(new(big.Int).Add(price.Big(), collateral.Big())) // It drops the carry.
 }
 
+// valueOf returns the word that a condition reads at a block, and whether its call runs.
+func (s *story) valueOf(c *condition, at place) (got common.Hash, runs truth) {
+	runs = unknowable
+	switch {
+	case c.Word != 0:
+	case c.To == perps.PullAddress && shapedLike(c.Data, priceCall):
+		got, runs = s.pulledPrice(c.Append, argument(c.Data, 0), at)
+	case c.To == perps.VenueAddress && shapedLike(c.Data, healthCall):
+		got, runs = s.chain.health(c.Data, at), isTrue
+	case c.To == perps.Address, c.To == perps.VenueAddress && shapedLike(c.Data, priceCall):
+		if word, known := s.chain.view(c.Data, at); known {
+			got, runs = word, isTrue
+		}
+	}
+	return got, runs
+}
+
 // holds says whether every one of some of an order's conditions is true at a block.
 func (s *story) holds(conditions []condition, at place) truth {
 	all := isTrue
 	for _, c := range conditions {
-		var got common.Hash
-		runs := unknowable
-		switch {
-		case c.Word != 0:
-		case c.To == perps.PullAddress && shapedLike(c.Data, priceCall):
-			got, runs = s.pulledPrice(c.Append, argument(c.Data, 0), at)
-		case c.To == perps.VenueAddress && shapedLike(c.Data, healthCall):
-			got, runs = s.chain.health(c.Data, at), isTrue
-		case c.To == perps.Address, c.To == perps.VenueAddress && shapedLike(c.Data, priceCall):
-			if word, known := s.chain.view(c.Data, at); known {
-				got, runs = word, isTrue
-			}
-		}
+		got, runs := s.valueOf(&c, at)
 		if runs == isTrue {
 			runs = truthOf(satisfies(c.Op, compareWords(got, c.Value, c.Signed)))
 		}

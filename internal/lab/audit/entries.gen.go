@@ -834,10 +834,86 @@ func (z state) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *told) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o = msgp.AppendInt64(o, z.DueAt)
+	o = msgp.AppendInt64(o, z.IncludedAt)
+	o = msgp.AppendInt64(o, z.Waited)
+	o = msgp.AppendBool(o, z.Fired)
+	o = msgp.AppendBool(o, z.Revised)
+	o = msgp.AppendUint64(o, z.FiredBlock)
+	o, err = (*hashBytes)(&z.FiredValue).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "FiredValue")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *told) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+		return
+	}
+	z.DueAt, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DueAt")
+		return
+	}
+	z.IncludedAt, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "IncludedAt")
+		return
+	}
+	z.Waited, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Waited")
+		return
+	}
+	z.Fired, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Fired")
+		return
+	}
+	z.Revised, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Revised")
+		return
+	}
+	z.FiredBlock, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FiredBlock")
+		return
+	}
+	bts, err = (*hashBytes)(&z.FiredValue).UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "FiredValue")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *told) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + (*hashBytes)(&z.FiredValue).Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 24
-	o = append(o, 0xdc, 0x0, 0x18)
+	// array header, size 25
+	o = append(o, 0xdc, 0x0, 0x19)
 	o = msgp.AppendUint8(o, uint8(z.State))
 	o = msgp.AppendUint64(o, z.Revision)
 	o = msgp.AppendString(o, z.Reason)
@@ -903,6 +979,15 @@ func (z *view) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Logs)
 	o = msgp.AppendBool(o, z.NoRetries)
 	o = msgp.AppendBool(o, z.FeeIncomplete)
+	if z.Told == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Told.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Told")
+			return
+		}
+	}
 	return
 }
 
@@ -914,8 +999,8 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 24 {
-		err = msgp.ArrayError{Wanted: 24, Got: zb0001}
+	if zb0001 != 25 {
+		err = msgp.ArrayError{Wanted: 25, Got: zb0001}
 		return
 	}
 	{
@@ -1103,6 +1188,22 @@ func (z *view) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "FeeIncomplete")
 		return
 	}
+	if msgp.IsNil(bts) {
+		bts, err = msgp.ReadNilBytes(bts)
+		if err != nil {
+			return
+		}
+		z.Told = nil
+	} else {
+		if z.Told == nil {
+			z.Told = new(told)
+		}
+		bts, err = z.Told.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Told")
+			return
+		}
+	}
 	o = bts
 	return
 }
@@ -1134,5 +1235,10 @@ func (z *view) Msgsize() (s int) {
 		s += z.TopUp.Msgsize()
 	}
 	s += msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
+	if z.Told == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Told.Msgsize()
+	}
 	return
 }

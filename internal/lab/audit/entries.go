@@ -4,7 +4,7 @@ import "github.com/ethereum/go-ethereum/common"
 
 //go:generate go tool msgp -file entries.go -o entries.gen.go -io=false -tests=false -unexported
 
-//msgp:tuple entry spec feed condition view attempt seat
+//msgp:tuple entry spec feed condition view attempt seat told
 //msgp:replace common.Hash with:hashBytes
 //msgp:replace common.Address with:addressBytes
 
@@ -131,6 +131,17 @@ type view struct {
 	NoRetries bool
 	// FeeIncomplete is as shown.
 	FeeIncomplete bool
+	// Told is nil unless it shows a story.
+	Told *told
+}
+
+// told is what an order's story says. Its times are on the store's clock.
+type told struct {
+	DueAt, IncludedAt, Waited int64
+	// Revised means that the firing was an earlier revision's.
+	Fired, Revised bool
+	FiredBlock     uint64
+	FiredValue     common.Hash
 }
 
 // seat is what a try shows of its part in a carrier.

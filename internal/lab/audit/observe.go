@@ -233,6 +233,7 @@ func viewOf(o *client.Order) *view {
 		v.Content, v.TopUp = specOf(&o.Request).fingerprint(), topUpOf(&o.Request)
 	}
 	v.NoRetries, v.FeeIncomplete = o.RetryReverts == client.NoRetries, o.FeeIncomplete
+	v.Told = toldOf(o.Story)
 	if o.Failure != nil {
 		v.Reason = o.Failure.Reason
 	}

@@ -31,7 +31,7 @@ const (
 	defaultMaxCheckAge = 500 * time.Millisecond
 	defaultCeiling     = 50e9
 
-	recordFormat = 5
+	recordFormat = 6
 	runFile      = "run.json"
 )
 

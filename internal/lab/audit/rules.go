@@ -13,6 +13,7 @@ var (
 	badReply        = rule{NeverLost, "unreadable_reply"}
 	missedEvent     = rule{NeverLost, "missed_event"}
 	falseRecord     = rule{NeverLost, "untrue_record"}
+	untrueStory     = rule{NeverLost, "untrue_story"}
 	wrongLogs       = rule{NeverLost, "wrong_logs"}
 	wrongShares     = rule{NeverLost, "wrong_shares"}
 	harmed          = rule{NeverLost, "harmed_by_member"}

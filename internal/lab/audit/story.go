@@ -186,6 +186,7 @@ func (j *judge) checkKey(s *story, tag []*story) {
 	}
 	j.checkOutlasted(s)
 	j.checkLogs(s)
+	j.checkTold(s)
 	if j.Followed {
 		j.checkEvents(s)
 	}

@@ -48,6 +48,7 @@ type checker struct {
 	turns map[string][]*record
 	// suspensions are those that the log has set and not lifted.
 	suspensions []*order.Suspension
+	hindrances  hindrances
 	pasts
 	carriages
 }

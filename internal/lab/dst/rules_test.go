@@ -37,6 +37,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 			r.ruledAt, r.rulings = ruling.Block, append(r.rulings, ruling.Failure)
 		}
 	}
+	k.noteHindrances(state, command)
 	for _, change := range changes {
 		k.auditChange(k.withItsTerms(k.withSignatures(change.New)), command.Time)
 	}
@@ -120,6 +121,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 		k.auditCarrier(r, old, now)
 		return
 	}
+	k.auditStory(old, o, now)
 	k.auditTreasury(r, old)
 	k.auditRun(r, old)
 	k.auditLifted(r, old)

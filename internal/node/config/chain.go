@@ -16,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/contracts/custom"
 	"github.com/kestrel-perps/kestrel/internal/node/textfile"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
@@ -54,13 +55,16 @@ func (c *checker) chain(index int, f *ChainFile) Chain {
 	rules.MaxGas, rules.TxGasCap = c.gas(place, &profile, f)
 	c.require(profile.MinTip <= rules.Ceilings.Call, place, "fee_ceiling: must be at least min_tip, which is %d wei", profile.MinTip)
 	var unlisted []int
+	known := custom.Errors{}
 	for i, allow := range f.Allow {
 		if allow.Selectors == nil {
 			unlisted = append(unlisted, i)
 		}
-		rules.Allow = append(rules.Allow, c.allow(place+": "+table("chain.allow", i, ""), allow, rules.MaxGas))
+		entry := place + ": " + table("chain.allow", i, "")
+		rules.Allow = append(rules.Allow, c.allow(entry, allow, rules.MaxGas))
+		c.errors(entry, allow, known)
 	}
-	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Relays: c.relays(place, f), Quotas: c.quotas(place, f), Policy: rules, Unlisted: unlisted}
+	return Chain{Profile: profile, Preset: preset, RPC: slices.Clone(f.RPC), Relays: c.relays(place, f), Quotas: c.quotas(place, f), Policy: rules, Unlisted: unlisted, Errors: known}
 }
 
 // gas returns max_gas and tx_gas_cap.
@@ -147,6 +151,14 @@ func (c *checker) allow(place string, f AllowFile, maxGas uint64) policy.Allow {
 		}
 	}
 	return allow
+}
+
+// errors adds an entry's custom errors to its chain's.
+func (c *checker) errors(place string, f AllowFile, known custom.Errors) {
+	for _, text := range f.Errors {
+		c.require(isSignature(text) && known.Add(text) == nil, place,
+			`errors: %q is not a signature such as "MarketClosed(uint256,address)", with full types and no names or spaces`, text)
+	}
 }
 
 func (f AllowFile) saysAnyData() bool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
+	"github.com/kestrel-perps/kestrel/internal/contracts/custom"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 )
 
@@ -110,6 +111,8 @@ type Chain struct {
 	Quotas map[int]quota.Plan
 	// Unlisted are the indexes of the allow tables that permit any data only by leaving their selectors out.
 	Unlisted []int
+	// Errors are those that its allow entries declare.
+	Errors custom.Errors
 }
 
 // Tuning holds timings and limits. None of them bears on exactly-once.

@@ -92,6 +92,7 @@ func TestAMistakeNamesItsPlace(t *testing.T) {
 		{`fee_ceiling = "40 gwei"`, `block_time = "1m"`, `max_head_age: 10s must exceed block_time`},
 		{`fee_ceiling = "40 gwei"`, `confirmations = -1`, `cluster.toml:12`},
 		{`fee_ceiling = "40 gwei"`, `max_batch = 0`, `max_batch: must be at least 1`},
+		{`[[chain.allow]]`, "[[chain.allow]]\nerrors = ['Closed(uint id)']", `errors: "Closed(uint id)" is not a signature`},
 		{`0x5aAeb`, `0x5aaeb`, `cluster.toml:15: chain.allow.to: the address fails its checksum`},
 		{`to = "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed"`, ``, `[[chain.allow]] number 1: to: missing`},
 		{`uint256)`, `uint)`, `cluster.toml:16`},

@@ -177,6 +177,8 @@ type AllowFile struct {
 	// Selectors lists the permitted functions, each as `"0xa9059cbb"` or `"transfer(address,uint256)"`. `["*"]` permits any data. So
 	// does leaving the line out, which is refused in a reload and in the file's last table.
 	Selectors *[]Selector `toml:"selectors,omitempty"`
+	// Errors lists custom errors, each as `"MarketClosed(uint256)"`. Reverts on this chain then show their names and arguments.
+	Errors []string `toml:"errors,omitempty"`
 	// MaxValue is the most that one call may send, or `"unlimited"`. The default is 0.
 	MaxValue *Amount `toml:"max_value,omitempty"`
 	// GasLimit is the gas limit of these calls, where the order gives none. If several tables give one, the highest counts.

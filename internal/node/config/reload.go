@@ -183,7 +183,7 @@ func (c *Cluster) reloaded(written *Cluster) *Cluster {
 	for i := range next.Chains {
 		chain := &next.Chains[i]
 		if changed := written.Chain(chain.ID); changed != nil {
-			chain.RPC, chain.Policy, chain.Unlisted = changed.RPC, changed.Policy, changed.Unlisted
+			chain.RPC, chain.Policy, chain.Unlisted, chain.Errors = changed.RPC, changed.Policy, changed.Unlisted, changed.Errors
 			chain.Relays, chain.Quotas = changed.Relays, changed.Quotas
 		}
 	}

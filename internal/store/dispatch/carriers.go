@@ -30,7 +30,7 @@ func (l *Leader) reviewCarriers() {
 			}
 			ln.reviewedIn = cursor
 			if ids := l.leftOut(ln, cursor); ids != nil {
-				l.propose(ledger.Op{Stuck: ids}, func(ledger.Outcome) {})
+				l.propose(ledger.Op{Stuck: ids, Holdups: l.holdupsOfChain(c)}, func(ledger.Outcome) {})
 			}
 		}
 	}

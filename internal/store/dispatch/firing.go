@@ -20,7 +20,7 @@ func (l *Leader) fireRest(c *chainState, seen *wire.Observation) {
 	}
 	if rest := f.rest; rest != nil && !f.proposed {
 		f.rest, f.proposed = nil, true
-		l.propose(ledger.Op{Observation: rest}, func(ledger.Outcome) {
+		l.propose(ledger.Op{Observation: rest, Holdups: l.holdupsOfChain(c)}, func(ledger.Outcome) {
 			f.proposed = false
 			l.fireRest(c, rest)
 		})

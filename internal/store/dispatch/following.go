@@ -51,6 +51,7 @@ type following struct {
 	book     book
 	firing   firing
 	sifting  sifting
+	lull     lull
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
 	// replaced, never changed.
 	unreadable map[common.Hash]*order.LastCheck
@@ -94,6 +95,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 		c.noteUnreadable(seen, l.now.Wall)
 		c.book.hear(&seen.Book, l.now.Monotonic)
 		l.readAhead(c, seen)
+		l.noteReadings(c, seen)
 	}
 	if seen.Suggested != 0 {
 		c.queue.Suggest(seen.Suggested)
@@ -118,7 +120,9 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	var answer *ledger.Followed
 	minedBefore := c.minedSlots()
 	c.advance.applying = true
+	holdups := l.holdupsOfChain(c)
 	for i, op := range ops {
+		op.Holdups = holdups
 		propose(op, func(out ledger.Outcome) {
 			if answer == nil || !answer.Stopped {
 				answer = out.Followed

@@ -123,6 +123,7 @@ type Leader struct {
 	ration     schedule.Ration
 	early      early
 	waits      waits
+	recalls    recalls
 	history    history
 	quotas     quotas
 	witnessing witnessing
@@ -202,6 +203,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.trackLanes()
 	l.trackWatches()
 	l.trackSuspensions()
+	l.schedule.Inherit()
 	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) { l.restartNoted = true })
@@ -281,6 +283,8 @@ func (l *Leader) Receive(peer Peer, m *wire.Message, now Clock) {
 		l.hearLook(m.Look)
 	case m.Sifted != nil && executor:
 		l.hearSifted(m.Sifted)
+	case m.Recall != nil && executor:
+		l.hearRecall(m.Recall)
 	}
 }
 
@@ -332,8 +336,10 @@ func (l *Leader) tick() {
 	l.reviewLeases()
 	l.reviewFollowing()
 	l.reviewQueues()
+	l.reviewWaits()
 	l.inheritBlocked()
 	l.endWaits()
+	l.endRecalls()
 	l.forgetSilentNodes()
 	l.reviewUpgrades()
 	l.compareFiles()

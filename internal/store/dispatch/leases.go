@@ -82,6 +82,10 @@ type laneState struct {
 	stream
 	queue *schedule.Lane
 	pace  treasury.Pace
+	// heldBy is why it took no order at the last tick, and spells are as of spellsAt.
+	heldBy   order.Cause
+	spells   []ledger.Spell
+	spellsAt order.Time
 }
 
 // trackLanes starts to track the ledger's lanes that are new.

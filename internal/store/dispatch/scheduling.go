@@ -18,7 +18,7 @@ func (l scheduleHost) Hand(work *wire.Work) {
 }
 
 func (l scheduleHost) Rule(rulings []ledger.Ruling, applied func()) {
-	l.propose(ledger.Op{Rulings: rulings}, func(ledger.Outcome) { applied() })
+	l.propose(ledger.Op{Rulings: rulings, Holdups: l.holdupsOfRulings(rulings)}, func(ledger.Outcome) { applied() })
 }
 
 func (l scheduleHost) Waited(wait time.Duration) {

@@ -82,7 +82,7 @@ func (l *Leader) journal(write *wire.Journal) {
 	applied := l.schedule.Writing(ln.queue, write, l.now)
 	failpoint.Reach(failpoint.BeforePropose)
 	ln.proposed[write.Write%writesRemembered] = write.Write
-	l.propose(ledger.Op{Journal: write}, func(out ledger.Outcome) {
+	l.propose(ledger.Op{Journal: write, Holdups: l.holdupsOfWrite(write)}, func(out ledger.Outcome) {
 		failpoint.Reach(failpoint.AfterApply)
 		applied(l.now)
 		if out.Refusal != nil && out.Committed < len(write.Txs) {

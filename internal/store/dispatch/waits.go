@@ -55,7 +55,15 @@ func (l *Leader) get(s *session, r *wire.Request) {
 }
 
 func (l *Leader) replyOrder(s *session, r *wire.Request, o *order.Order) {
-	s.reply(r, &wire.Reply{Orders: []order.Redacted{l.shower()(l.withSibling(o))}, Place: l.schedule.Place(o.ID)})
+	reply := &wire.Reply{Orders: []order.Redacted{l.shower()(l.withSibling(l.withPresentWait(o)))}, Place: l.schedule.Place(o.ID)}
+	if r.Get == nil || !r.Get.Reading {
+		s.reply(r, reply)
+		return
+	}
+	l.recallReading(o, func(reading *wire.LastReading) {
+		reply.Reading = reading
+		s.reply(r, reply)
+	})
 }
 
 // answerReached answers those who waited for orders to come this far.

@@ -79,6 +79,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
+		l.telling = telling{}
 		soFar(outcomes[:i+1], l.changes)
 	}
 	if l.version < 3 {
@@ -103,6 +104,9 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 func (l *Ledger) apply(op *Op) (out Outcome) {
 	if l.version >= 4 {
 		l.by = op.By
+	}
+	if op.Holdups != nil {
+		l.telling.Holdups = *op.Holdups
 	}
 	switch {
 	case op.Submit != nil && op.Generation != nil && l.version >= 5 && *op.Generation != l.Generation():
@@ -145,6 +149,7 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.grant(op.Grant)
 	case op.Rulings != nil:
 		for i := range op.Rulings {
+			l.telling.ruled = op.Rulings[i].Order
 			l.legally(func() { l.rule(&op.Rulings[i]) })
 		}
 	case op.Wake != nil:
@@ -200,6 +205,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		l.rehearse(op.Rehearsed)
 	case op.HaltAll != "":
 		l.haltInWords(op.HaltAll)
+	case op.Holdups != nil:
+		l.explainWaits(op.Holdups.Orders)
 	}
 	return out
 }

@@ -53,6 +53,9 @@ func (l *Ledger) report(old, fresh *order.Order) {
 	if r := fresh.Refused; r != nil {
 		s.changes = s.changes.numbers(r.Revision, uint64(r.Expiry))
 	}
+	if story := fresh.Story; story != nil {
+		s.changes = s.changes.numbers(uint64(story.DueAt)).text(string(story.Waits))
+	}
 	if !fresh.Ticket.IsZero() {
 		s.changes = s.changes.carried(fresh)
 	}

@@ -221,6 +221,158 @@ func (z *Grant) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Holdups) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
+	for za0001 := range z.Orders {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.Orders[za0001].Order.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0001, "Order")
+			return
+		}
+		o, err = z.Orders[za0001].Waits.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0001, "Waits")
+			return
+		}
+		o = msgp.AppendUint32(o, z.Orders[za0001].FailedChecks)
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Spells)))
+	for za0002 := range z.Spells {
+		o, err = z.Spells[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Spells", za0002)
+			return
+		}
+	}
+	o = msgp.AppendDuration(o, z.Unread)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Holdups) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if cap(z.Orders) >= int(zb0002) {
+			z.Orders = (z.Orders)[:zb0002]
+		} else {
+			z.Orders = make([]Waited, zb0002)
+		}
+		for za0001 := range z.Orders {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Orders[za0001].Order.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Order")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				bts, err = z.Orders[za0001].Waits.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Waits")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Orders[za0001].FailedChecks, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "FailedChecks")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Spells")
+			return
+		}
+		if cap(z.Spells) >= int(zb0004) {
+			z.Spells = (z.Spells)[:zb0004]
+		} else {
+			z.Spells = make([]Spell, zb0004)
+		}
+		for za0002 := range z.Spells {
+			bts, err = z.Spells[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Spells", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unread, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unread")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Holdups) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Orders {
+		s += 1 + z.Orders[za0001].Order.Msgsize() + z.Orders[za0001].Waits.Msgsize() + msgp.Uint32Size
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Spells {
+		s += z.Spells[za0002].Msgsize()
+	}
+	s += msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *KeyMove) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -284,8 +436,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 42
-	o = append(o, 0xdc, 0x0, 0x2a)
+	// array header, size 43
+	o = append(o, 0xdc, 0x0, 0x2b)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -568,6 +720,15 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Rehearsed[za0010].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Rehearsed", za0010)
+			return
+		}
+	}
+	if z.Holdups == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Holdups.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Holdups")
 			return
 		}
 	}
@@ -1430,6 +1591,25 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Holdups = nil
+		} else {
+			if z.Holdups == nil {
+				z.Holdups = new(Holdups)
+			}
+			bts, err = z.Holdups.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Holdups")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1588,6 +1768,11 @@ func (z *Op) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0010 := range z.Rehearsed {
 		s += z.Rehearsed[za0010].Msgsize()
+	}
+	if z.Holdups == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Holdups.Msgsize()
 	}
 	return
 }
@@ -1909,6 +2094,93 @@ func (z SourceFault) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Spell) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = (*packedAddress)(&z.Signer).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Signer")
+		return
+	}
+	o, err = z.Cause.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cause")
+		return
+	}
+	o, err = z.From.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
+		return
+	}
+	o, err = z.To.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "To")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Spell) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedAddress)(&z.Signer).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Signer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Cause.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cause")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.From.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.To.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "To")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Spell) Msgsize() (s int) {
+	s = 1 + (*packedAddress)(&z.Signer).Msgsize() + z.Cause.Msgsize() + z.From.Msgsize() + z.To.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Stall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -2075,6 +2347,76 @@ func (z *Submission) Msgsize() (s int) {
 		s += z.Spec.Msgsize()
 	}
 	s += z.Refusal.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Waited) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
+	}
+	o, err = z.Waits.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Waits")
+		return
+	}
+	o = msgp.AppendUint32(o, z.FailedChecks)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Waited) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Order.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Waits.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waits")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FailedChecks, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FailedChecks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Waited) Msgsize() (s int) {
+	s = 1 + z.Order.Msgsize() + z.Waits.Msgsize() + msgp.Uint32Size
 	return
 }
 

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -8,7 +10,8 @@ import (
 )
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
-//msgp:vartuple Rehearsed Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
+//msgp:replace common.Address with:packedAddress
+//msgp:vartuple Holdups Waited Spell Rehearsed Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -96,9 +99,35 @@ type Op struct {
 	Suspend   *order.Suspension
 	Lift      *wire.Lift
 	Rehearsed []Rehearsed
+	// Holdups goes with any other operation, or stands alone for orders that have left the queue already. It counts from version 8.
+	Holdups *Holdups
 
 	// proven may hold a proof for each transaction of Journal. It is not in the log.
 	proven []proof
+}
+
+// Holdups are what the leader knows of the waits that an operation may end, for orders' stories.
+type Holdups struct {
+	// Orders are queued ones, in the operation's order. Any other has waited only to be checked and signed.
+	Orders []Waited
+	// Spells are those of the operation's chain.
+	Spells []Spell
+	// Unread is as in an order.Firing.
+	Unread time.Duration
+}
+
+// Waited is what an order has met in the queue.
+type Waited struct {
+	Order        order.ID
+	Waits        order.Waits
+	FailedChecks uint32
+}
+
+// Spell is a time in which something held up a lane's signed slots.
+type Spell struct {
+	Signer   common.Address
+	Cause    order.Cause
+	From, To order.Time
 }
 
 // Rehearsed is what a sift found of a suspended order.

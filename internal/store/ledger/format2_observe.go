@@ -46,7 +46,7 @@ func (l *Ledger) observe2(seen *wire.Observation) *Followed {
 		for i := range seen.Accounts {
 			l.compare2(c, &seen.Accounts[i])
 		}
-		l.fire(c, seen.Readings, c.Cursor.Number)
+		l.fire(c, seen.Readings, seen.At.Number, c.Cursor.Number)
 	}
 	if final := seen.Final; final != nil {
 		if b := c.block(final.Number); b != nil && (b.Ref == *final || atCursor && final.Hash == (common.Hash{})) {

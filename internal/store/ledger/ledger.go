@@ -55,7 +55,10 @@ type Ledger struct {
 	// unminedByTag is what unminedCalls has listed, by chain.
 	unminedByTag map[uint64]map[string][]*order.Order
 	// by is the token behind the operation being applied.
-	by string
+	by      string
+	telling telling
+	// lastChapter only saves work.
+	lastChapter lastChapter
 	// outsideResolved means that an outside transaction has been adopted, dismissed or undone.
 	outsideResolved bool
 }

@@ -141,7 +141,7 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 	}
 	// While the follower catches up, triggers are read ahead of it. Their orders are checked at the head, as any others are.
 	if atCursor || l.version >= 5 && seen.At.Number > c.Cursor.Number {
-		l.fire(c, seen.Readings, c.Cursor.Number)
+		l.fire(c, seen.Readings, seen.At.Number, c.Cursor.Number)
 	}
 	if final := seen.Final; final != nil && c.Fork == 0 {
 		if b := c.block(final.Number); b != nil && (b.Ref == *final || atCursor && final.Hash == (common.Hash{})) {
@@ -265,6 +265,8 @@ func (l *Ledger) take(c *chain, b *wire.Block, uses []use) {
 		c.takingAgreed = b.Ref
 		defer func() { c.takingAgreed = order.BlockRef{} }()
 	}
+	l.telling.takeFor(b)
+	defer l.telling.takeFor(nil)
 	var outside []*wire.Receipt
 	adopted := l.adoptedHashes(c)
 	for _, u := range uses {

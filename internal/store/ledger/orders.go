@@ -55,6 +55,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if l.version >= SecondedFrom {
 		fresh.LoneFrom = l.loneFrom(fresh)
 	}
+	if l.version >= order.StoriesFrom && old != nil {
+		fresh.Story = l.storyAfter(old, fresh)
+	}
 	fresh.LeftGuard = l.version >= 7 && leftGuard(old, fresh.Spec)
 	fresh.FeeIncomplete = l.mayLackFees(old, fresh)
 	l.orders.replace(old, fresh, l.checkpoints+1)

@@ -193,14 +193,18 @@ func (w *watch) passed(reading *wire.Reading, visit func(order.ID) bool) {
 	}
 }
 
-// fire queues the orders whose triggers are true at a block.
-func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
+// fire queues the orders whose triggers are true at a block, for checks at another or later.
+func (l *Ledger) fire(c *chain, readings []wire.Reading, at, block uint64) {
 	c.triggers.arm(block)
 	most := firingsPerOp
 	if l.version < BlocksFrom {
 		most = firingsPerBlock
 	}
-	var fired []*order.Order
+	type firing struct {
+		order   *order.Order
+		reading *wire.Reading
+	}
+	var fired []firing
 	for i := range readings {
 		w := c.triggers.watches[readings[i].Probe]
 		if w == nil {
@@ -209,14 +213,14 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, block uint64) {
 		w.passed(&readings[i], func(id order.ID) bool {
 			o := l.order(id)
 			if len(fired) < most && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) {
-				fired = append(fired, o)
+				fired = append(fired, firing{o, &readings[i]})
 			}
 			return len(fired) < most
 		})
 	}
 	c.triggers.overflowed = len(fired) == most
-	for _, o := range fired {
-		l.update(o, func(o *order.Order) { o.State, o.MinBlock = order.Queued, block })
+	for _, f := range fired {
+		l.fireAs(f.order, f.reading, at, block)
 	}
 }
 

@@ -27,7 +27,8 @@ type Chain struct {
 	lanes   []*Lane
 	byKey   map[common.Address]*Lane
 
-	lines [order.Priorities]line
+	lines     [order.Priorities]line
+	timelines [order.Priorities]*period
 	// deadlines holds the ready tickets that have one. forBlock, forPrice and forKeeper hold sleepers.
 	deadlines                     *btree.BTreeG[deadline]
 	forBlock, forPrice, forKeeper *btree.BTreeG[*Ticket]

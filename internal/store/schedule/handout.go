@@ -329,7 +329,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	case !t.guarded() && spec.NeedsGuard():
 		s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + routeRetry})
 	case s.awaitsKeeper(t):
-		s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + routeRetry, keepsTurn: true})
+		s.sleep(t, nap{reason: wire.ForLane, cause: order.ByNoLane, until: s.now.Monotonic + routeRetry, keepsTurn: true})
 		c.forKeeper.Set(t)
 	case waits == asleep && waitsAt == nil: // It is tied to a try on another route, until that is final.
 		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + routeRetry})

@@ -50,6 +50,8 @@ type Lane struct {
 	called []*Ticket
 	// tied are the sleepers that only this lane may send.
 	tied *btree.BTreeG[*Ticket]
+	// timeline is what those have waited for.
+	timeline *period
 	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.
 	expected []slotGas
 	gas      [order.Priorities]float64

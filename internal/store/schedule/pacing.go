@@ -145,6 +145,7 @@ type quarantine struct {
 // ranOutOfTime deals with an order whose batch came too late.
 func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
 	t.gotNoVerdict(s.now.Monotonic)
+	t.timesheet.fault = order.ByNoVerdict
 	if t.batched && batchSize > 1 && t.priority() != order.Urgent && t.lateInCompany < lateUnsplit {
 		t.lateInCompany++
 		s.enter(t, ready)

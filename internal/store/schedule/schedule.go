@@ -85,6 +85,8 @@ type Scheduler struct {
 	suspensions []*order.Suspension
 	answers     Answers
 	places      places
+	// untold are the timesheets of orders that have left the queue without them.
+	untold []ledger.Waited
 }
 
 // New begins a term with the ledger's queued orders, which keep their ages.
@@ -110,6 +112,7 @@ func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*or
 func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Ticket {
 	t := &Ticket{order: o, chain: s.Chain(o.Spec.ChainID), size: o.Spec.Msgsize(), due: due, rank: rank, turn: turn{at: due, rank: rank}, checkableSince: s.now.Monotonic}
 	t.chain.functions.mean = cmp.Or(t.chain.functions.mean, float64(o.Spec.GasLimit))
+	t.timesheet.since = s.now.Monotonic
 	t.reroute()
 	t.line().join(t)
 	s.joinGroups(t)
@@ -131,6 +134,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	s.now = now
 	old, o := change.Old, change.New
 	due, rank := now.Monotonic, o.ID
+	var revised *Ticket
 	s.revisions.note(old, o, now)
 	if old != nil && old.State == order.Queued {
 		t := s.tickets[old.ID]
@@ -151,12 +155,16 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 		}
 		s.enter(t, gone)
 		s.places.keep(t, now.Monotonic)
-		due, rank = t.due, t.rank
+		s.noteUntold(t, old, o)
+		due, rank, revised = t.due, t.rank, t
 	} else if old != nil && o.State == order.Queued {
 		due = s.places.of(old, o, now)
 	}
 	if o.State == order.Queued && s.tickets[o.ID] == nil { // An early order has its ticket.
 		s.tickets[o.ID] = s.issue(o, due, rank)
+		if revised != nil {
+			s.tickets[o.ID].timesheet.takeOver(&revised.timesheet)
+		}
 	}
 	if old == nil {
 		if o.IsCarrier() {

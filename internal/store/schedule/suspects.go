@@ -50,7 +50,7 @@ func (s *Scheduler) rests(t *Ticket, ln *Lane) bool {
 }
 
 func (s *Scheduler) rest(t *Ticket) {
-	s.sleep(t, nap{reason: wire.ForLane, until: s.now.Monotonic + min(sparePeriod, blockedAt(t.order).Add(suspectsRest).Sub(s.now.Wall))})
+	s.sleep(t, nap{reason: wire.ForLane, cause: order.ByEarlierTry, until: s.now.Monotonic + min(sparePeriod, blockedAt(t.order).Add(suspectsRest).Sub(s.now.Wall))})
 }
 
 // isSpare reports whether half of the lanes that any order may use would go on without this one.

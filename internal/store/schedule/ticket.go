@@ -109,7 +109,8 @@ type Ticket struct {
 	// number, unless zero, is the place on standby that its retry got when it first found no lane.
 	number float64
 	// blame is why it has last waited for its source.
-	blame string
+	blame     string
+	timesheet timesheet
 }
 
 // state says where a ticket is.
@@ -139,7 +140,9 @@ const (
 // nap ends at a time, or sooner if the chain reaches a block or its price falls far enough.
 type nap struct {
 	reason wire.Obstacle
-	until  time.Duration
+	// cause, unless zero, says more than reason.
+	cause order.Cause
+	until time.Duration
 	// block and price count unless they are zero.
 	block, price uint64
 	// lane, if set, is the only one that may send the order, and takes it from its sleep.
@@ -193,6 +196,7 @@ func (s *Scheduler) enter(t *Ticket, next state) {
 // move is the only way in which a ticket changes its state. The caller then reseats it.
 func (s *Scheduler) move(t *Ticket, next state) {
 	c := t.chain
+	t.settle(s.now.Monotonic)
 	if t.awaitsCheck() {
 		c.silent.Delete(t)
 	}
@@ -225,7 +229,10 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		c.quarantine.count--
 	default:
 	}
+	t.timesheet.in = t.timeline()
 	switch t.state = next; next {
+	case inHand:
+		t.timesheet.fault = 0
 	case ready:
 		t.line().push(t)
 		t.countReady(1)
@@ -252,6 +259,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.move(t, asleep)
 	t.nap = n
+	t.timesheet.in = t.timeline()
 	s.asleep.Set(t)
 	t.noteSilent()
 	t.chain.sleeping[n.reason]++

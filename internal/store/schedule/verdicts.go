@@ -145,7 +145,11 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	if !verdict.Unfed && verdict.Fetched == 0 && (verdict.Failure.Reason != order.Undecided || verdict.Needs != 0) {
 		t.unfedAt, t.blame = 0, ""
 	}
-	if unpaid := t.noteFunds(ln, verdict); isSilence(verdict) && !unpaid {
+	unpaid := t.noteFunds(ln, verdict)
+	if t.timesheet.fault = faultOf(verdict); unpaid {
+		t.timesheet.fault = order.ByFunds
+	}
+	if isSilence(verdict) && !unpaid {
 		t.gotNoVerdict(s.now.Monotonic)
 	} else {
 		t.silence, t.keptOut = silence{}, verdict.Needs != 0
@@ -181,6 +185,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 			return
 		}
 		if !s.counts(ln, t, item, verdict, began, r) {
+			t.timesheet.failedChecks++
 			return
 		}
 		if before := s.mayUndoFailure(t, item, verdict); len(before) > 0 {

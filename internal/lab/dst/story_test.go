@@ -1,0 +1,139 @@
+package dst
+
+import (
+	"slices"
+	"time"
+
+	"github.com/holiman/uint256"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+)
+
+// An order's story names the reading that fired it, accounts for all its time, and blames nothing that did not happen.
+
+// storySlack is how far a cause's edges may be off, for each time that it began.
+const storySlack = 150 * time.Millisecond
+
+// hindrance is how long something has stood, by the log's clock.
+type hindrance struct {
+	// spans are the times between two entries, before or after which it stood.
+	spans  [][2]order.Time
+	stands bool
+}
+
+func (h *hindrance) note(stands bool, from, to order.Time) {
+	if n := len(h.spans); h.stands {
+		h.spans[n-1][1] = to
+	} else if stands {
+		h.spans = append(h.spans, [2]order.Time{from, to})
+	}
+	h.stands = stands
+}
+
+// within returns the most of a time that it can account for.
+func (h *hindrance) within(from, to order.Time) (most time.Duration) {
+	for _, span := range h.spans {
+		if overlap := min(span[1], to).Sub(max(span[0], from)); overlap > -time.Second {
+			most += max(overlap, 0) + storySlack
+		}
+	}
+	return most
+}
+
+// hindrances are what the log has shown of the causes that operators bring about.
+type hindrances struct {
+	paused, suspended hindrance
+	lastEntry         order.Time
+	// clockJumped means that an entry's time has been far from the true one.
+	clockJumped bool
+}
+
+// noteHindrances takes each entry, before its changes are audited.
+func (k *checker) noteHindrances(state *ledger.Ledger, command *ledger.Command) {
+	h := &k.hindrances
+	paused := slices.ContainsFunc(state.Lanes(), func(ln *order.Lane) bool {
+		chain := state.Chain(ln.ID.ChainID)
+		return ln.ModeOn(chain) != order.Active || ln.Halt != "" || chain.Halt != ""
+	})
+	h.paused.note(paused, h.lastEntry, command.Time)
+	h.suspended.note(len(k.suspensions) > 0, h.lastEntry, command.Time)
+	h.clockJumped = h.clockJumped || k.w.timeError > 0 || command.Time < h.lastEntry || command.Time > k.w.wall().Add(storySlack)
+	h.lastEntry = command.Time
+}
+
+func (k *checker) auditStory(old, o *order.Order, now order.Time) {
+	s := o.Story
+	if k.version < order.StoriesFrom || k.rollbacks > 0 || k.w.foundedAt != 0 {
+		return
+	}
+	if s == nil {
+		require(!o.HasSlot() || o.FillsFence(), "%s is signed, and has no story", o.Spec.Key)
+		return
+	}
+	c := k.w.chain(o.Spec.ChainID)
+	if s.Fired != nil && (old.Story == nil || old.Story.Fired == nil) {
+		require(s.DueAt == now && o.State == order.Queued, "%s says that it fired at another time", o.Spec.Key)
+		c.auditFiring(o)
+	} else if s.Fired != nil {
+		require(*s.Fired == *old.Story.Fired && s.DueAt == old.Story.DueAt, "%s changes its first firing", o.Spec.Key)
+	}
+	require((s.Fired != nil) == (o.Spec.Trigger != nil) || o.HasSlot() || len(o.Tries) > 0, "%s has a firing and no trigger, or the reverse", o.Spec.Key)
+	if k.hindrances.clockJumped || old.Story == s {
+		return
+	}
+	k.auditWaits(o)
+	switch until := s.Until(); {
+	case s.Included && o.Inclusion.Ours() && !old.Ended() && old.State >= order.Sent && old.Slot() == o.Slot() && old.Inclusion == nil:
+		made := k.w.wall().Add(c.blocks[o.Inclusion.Block.Hash].minedAt - k.w.now)
+		inTime := until >= min(made, now).Add(-time.Second) && until <= now && (until <= max(made.Add(time.Second), old.Story.Until()) || c.liar != nil)
+		require(inTime, "the waits of %s end %s after its block was made", o.Spec.Key, until.Sub(made))
+	case o.State == order.Failed && o.Inclusion == nil && o.Adoption == nil:
+		require(o.EndedAt.Sub(until).Abs() < time.Millisecond, "the waits of %s end %s before it does", o.Spec.Key, o.EndedAt.Sub(until))
+	}
+}
+
+// auditFiring holds a reading against the chain, where it is of the price and no endpoint has lied.
+func (c *modelChain) auditFiring(o *order.Order) {
+	fired, trigger := o.Story.Fired, o.Spec.Trigger
+	require(trigger.Holds(&fired.Value), "%s says that it fired on a value which would not fire it", o.Spec.Key)
+	if c.liar != nil || c.liedAt != 0 || trigger.Probe.Data[0] != readPrice || trigger.Probe.Append != nil {
+		return
+	}
+	c.w.counts["firings held against the chain"]++
+	require(slices.ContainsFunc(c.atHeight[fired.Block], func(b *block) bool { return fired.Value == signedWord(b.conditions.price) }),
+		"%s says that it fired on %s in block %d, which had another price", o.Spec.Key, order.Decimal(&fired.Value, true), fired.Block)
+}
+
+func signedWord(n int64) (word uint256.Int) {
+	if word.SetUint64(uint64(max(n, -n))); n < 0 {
+		word.Neg(&word)
+	}
+	return word
+}
+
+func (k *checker) auditWaits(o *order.Order) {
+	s, c, h := o.Story, k.w.chain(o.Spec.ChainID), &k.hindrances
+	everHad := func(has func(*order.Order) bool) bool { return slices.ContainsFunc(k.record(o.Spec.Key).versions, has) }
+	for cause, wait := range s.Waits.All {
+		possible := true
+		switch cause {
+		case order.ByPause:
+			possible = wait <= h.paused.within(s.DueAt, s.Until())
+		case order.BySuspension:
+			possible = wait <= h.suspended.within(s.DueAt, s.Until())
+		case order.ByQuota:
+			possible = slices.ContainsFunc(c.nodes, func(n *node) bool { return n.quota != nil })
+		case order.BySource:
+			possible = order.IsRunKey(o.Spec.Key) || everHad(func(o *order.Order) bool { return o.Spec.Fetches() })
+		case order.ByTrigger:
+			possible = everHad(func(o *order.Order) bool { return o.Spec.Trigger != nil || o.Spec.NotBefore != 0 })
+		case order.ByEarlierTry:
+			possible = everHad(func(o *order.Order) bool { return len(o.Tries) > 0 || o.Inclusion != nil })
+		case order.ByReorg:
+			possible = everHad(func(o *order.Order) bool { return o.Inclusion != nil })
+		default:
+		}
+		require(possible, "%s says that it waited %s for %s", o.Spec.Key, wait, cause)
+	}
+}

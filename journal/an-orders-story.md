@@ -1,0 +1,46 @@
+# An order's story
+
+**The problem.** A keeper that was built as a new user would build it had a stop that was 134 s late, and it read like one that was on time.
+It had no time, block or price of its firing, and no metric measured the main job's own number. The answer had to cost a cascade next to nothing.
+
+## Who knows what
+
+The ledger knows how long each state lasted, and some causes follow from the state alone: a blocked stop waits for its check, a resting one for its trigger.
+Only the leader knows why an order is still queued, or still unmined. So the ledger measures, and the leader may explain.
+
+- **The waits add up by construction.** A story is its due time and a total for each cause, and has no other time. The end of the last wait is their sum, which is also the time of inclusion. Whenever the state changes, the ledger adds the time since.
+- **In the queue,** each tick notes one cause for each priority of a chain, on a timeline of running totals. A ticket keeps a pointer into that, and takes the difference when its state changes. So a pause costs 100,000 queued orders nothing while it lasts.
+  A ticket's own causes, such as its `max_fee` or its source, come from its nap. The sum goes with the write or the ruling that takes it out of the queue, and only if it holds anything but checking and signing.
+- **Once signed,** an order has no ticket. Each lane keeps the spells in which something held it up, and those go with the chain's observations. The ledger cuts them to each order's time. A lane without trouble has none.
+- **Orders that fare alike share one story in memory.** A story's next version is a function of a few values, and the ledger remembers the last.
+- **A plain order stores none while it is first queued,** since `DueAt` says as much. So a submission and its answer are as they were.
+
+| Option | Why not |
+|---|---|
+| Running totals in the ledger, and a copy in each order | They outlast elections, but know no order's own cause. One that slept for its `max_fee` would be told that it waited for signing. Marking each such order is a write for each change of cause. |
+| A list of what happened, in order | It has no bound, and a stop can fail for weeks. |
+| The waits in a write of their own, after the fact | One more version of every order. It is kept only for orders that expire or are cancelled after over a second in the queue, since the leader cannot foresee those. |
+| 32 bits of milliseconds for each cause | A stop that fires on a wick and rests for 50 days would overflow into the next cause. Varints are smaller too. |
+| The time at which the receipt was seen | A call that was mined just before the endpoints died would look a minute late. The block's timestamp bounds it, unless that is before the signature. |
+
+These were weighed on paper. Only the chosen one was built.
+
+## What the first design missed
+
+- **An outage before the firing.** With dead endpoints a stop fires late and is then on time, so its waits say nothing. `unread_ms` is the gap between two readings of any of the chain's triggers.
+- **The block of a reading.** The sweep reports a value with a later observation, and a lagging second endpoint moves a read back. So a reading now names its own block.
+- **A guarded order that waits for its tries to be final** is `Waiting`, and was said to wait for its trigger. The simulation's rule found that in 5 of 29 guarded seeds.
+
+## A trigger's last reading
+
+The leader hears only of calls that are near or true. Telling it of 100,000 more every 6 s would cost its lock, and a live call for each read would spend the quota and might differ from what the follower sees.
+So a read of a resting stop asks the follower, which answers from memory. It waits 100 ms at most.
+
+## Custom errors
+
+They are spelt out as an order is read. An operator adds a signature after seeing the selector, and expects the same order to explain itself then. Decoding as the check fails would also have covered events.
+
+## The judges
+
+The simulation holds every story against its own chain and log: the firing's block and value, the end of the waits, and causes that cannot have happened, such as more pause than there was.
+Scenarios hold a stop up for 40 s by each cause, plain and guarded, and require that cause to have nearly all of it. The audit checks the firing and the inclusion against the chain's history, outside faults. Both have planted violations.
