@@ -233,3 +233,23 @@ All are a seventh of a soak's length at a fifth of its rate.
 **A lost carrier.** A `--guard` soak with seed 41405294 had 388,832 orders, 137 faults and a clean audit. Its judge found one untrue `delayed`. That try had been given up 0.9 s before the stores were lost, and its carrier was never sent.
 So neither the chain nor a journal showed a carrier, and the judge held the try to the rules for plain ones. The record now keeps whether the client was shown the try in a carrier, or as still open, which only a carried one can be.
 A lost plain try with no call still fails. That run's record lacks the field, so it could not be judged again.
+
+## Suspensions, and the move between guards
+
+An operator now suspends the next hundred or thousand traders, or a watch's venue, about half of the time and whatever else is wrong. One suspension lasts through the restore. With `--released` and guards, the hosts move to new guards one at a time.
+No covered order may get a nonce between the reply that sets a suspension and the request that lifts it. A lift that cancels must leave no plain order that was accepted meanwhile. Two tries on different guards share no ticket. `suspended_test.go` plants each violation.
+
+My first prefixes were fixed, and the run passed with **no order under any of its eleven suspensions**: traders take turns, so a fixed prefix is idle nearly always. Only the judge's count of such orders showed it.
+
+| Code | Seed | Kind | Minutes | Orders | Faults | Longest gap | Judge | Audit |
+|---|---|---|---|---|---|---|---|---|
+| f51414c4 | 12 | `--mixed`, from 713c57ee, on shared cores | 10 | 113,896 | 194 | 54 s | Passes, with 6,634 orders suspended | Passes |
+| 33fb05fd | 86668908 | `--guard`, quotas | 30 | 346,110 | 458 | 50 s | **`false_check` 8** | Passes |
+| 33fb05fd | 351104412 | Plain, quotas, from 713c57ee | 30 | 347,836 | 456 | 51 s | **Fails: it never drained** | **Fails** |
+
+**The eight were the judge's.** Each was a bump of a carrier with an enforced member whose condition was false, and which had already traded through another carrier. The guard skips such a member, so [it stops no bump](enforced-conditions.md#fee-bumps).
+The audit had that rule from the start. The judge now has it too, only for a bump, and only if the order had succeeded by the checked block with that same ticket. It passes the same record.
+
+**The plain soak was overloaded, by arithmetic.** Version 7 passed it with gas limits. Without them an order takes [about 15 calls](plain-overhead.md), so 90 a second on a chain need 1,350, where three sound providers give 1,150.
+So 93,600 orders were refused, and as many were still queued at the end. The other findings that I read follow from judging a cluster that was still at work. No order had two effects, or an end that the chain contradicts.
+Stops that a watch kept waited over two minutes behind that backlog.

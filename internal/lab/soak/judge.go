@@ -357,6 +357,7 @@ func (c *court) judgeSignature(o *Order, t *tx) {
 		c.fails(o, "false_check", "its prerequisite was not final, and it was signed at %s", clock(at))
 	case o.Kind == pulled && a.Kind == "original" && at-c.served(t) > int64(fetchLimit+maxCheckAge+clockSlack):
 		c.fails(o, "stale_price", "it was signed at %s, with a price of %s", clock(at), clock(c.served(t)))
+	case t.seat != nil && a.Kind == "fee_bump" && c.usedTicketBy(t, b): // The guard skips it, whatever its condition.
 	case o.isGated() && b.gateLow:
 		c.fails(o, "false_check", "its precondition was false in block %d, and it was signed at %s", b.Number, clock(at))
 	case o.isRefused(b.fired, b.gateLow):

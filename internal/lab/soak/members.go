@@ -74,6 +74,11 @@ func (t *tx) sharesTicket(other *tx) bool {
 	return t.seat != nil && other.seat != nil && t.seat.guard == other.seat.guard && t.seat.ticket == other.seat.ticket
 }
 
+// usedTicketBy reports whether a member's order had succeeded by a block, and can only have used that member's ticket.
+func (c *court) usedTicketBy(t *tx, b *block) bool {
+	return c.ranBy(t.order, b) && !slices.ContainsFunc(c.stories[t.order].calls, func(other *tx) bool { return !t.sharesTicket(other) })
+}
+
 // needsTicket reports whether the guard skips a call unless another order has run.
 func (c *court) needsTicket(t *tx, of int) bool {
 	return t.seat != nil && slices.ContainsFunc(c.stories[of].calls, func(other *tx) bool { return other.seat != nil && other.seat.ticket == t.seat.prerequisite })

@@ -59,6 +59,18 @@ func TestTheJudgeOfWatchesBlockedStopsAndEnforcedConditions(t *testing.T) {
 		w.move(7, high, high)
 		w.carry(m, 8, carried.Succeeded)
 	}
+	bumpBeside := func(w *world, other carried.Outcome) {
+		m := memberOf(w.order(enforced, End{Try: 2, Seen: at(20)}))
+		w.carry(m, 4, carried.TimePassed)
+		w.carry(m, 5, other)
+		w.move(7, high, low)
+		bump := w.arrivals[0]
+		bump.Hash, bump.At = hashOf(len(w.arrivals)), at(8)
+		w.arrivals, w.Journal[shortHash(bump.Hash)] = append(w.arrivals, bump), Attempt{"fee_bump", shortHash(hashOf(8)), at(8)}
+		if w.move(9, high, high); other != carried.Succeeded {
+			w.carry(m, 10, carried.Succeeded)
+		}
+	}
 	for _, c := range []struct {
 		name, rule string
 		plant      func(*world)
@@ -81,6 +93,8 @@ func TestTheJudgeOfWatchesBlockedStopsAndEnforcedConditions(t *testing.T) {
 		{"an enforced condition", "", func(w *world) { carryEnforced(w) }},
 		{"one that is paid for", "enforced_on_chain", func(w *world) { carryEnforced(w, contracts.Condition{Accepts: 1}) }},
 		{"one that is not checked", "false_check", func(w *world) { w.move(4, high, low); w.move(6, high, high); w.run(enforced) }},
+		{"one that is bumped while it is false", "false_check", func(w *world) { bumpBeside(w, carried.TimePassed) }},
+		{"the same, once another carrier has run it", "", func(w *world) { bumpBeside(w, carried.Succeeded) }},
 		{"one that turns false on its way", "", func(w *world) { w.revertsAt(enforced, low, low) }},
 		{"one that reverts behind another, and goes again", "", func(w *world) { again(w, 1, low, carried.Reverted) }},
 		{"one that reverts at the head, and goes again", "double_effect", func(w *world) { again(w, 0, low, carried.Reverted) }},
