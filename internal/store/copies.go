@@ -42,20 +42,45 @@ func (l diskLog) view(dir string, use func(ledger.Disk) error) error {
 	return errors.Join(use(&disk{db: db, log: l}), db.Close(), os.Remove(filepath.Join(dir, "LOCK")))
 }
 
-// verify checks a snapshot's tables before they are sent, so that damage which this node has not
-// yet come across does not spread to another.
-func (d *disk) verify(dir string) {
-	d.must(d.log.opens(dir))
-	tables, err := filepath.Glob(filepath.Join(dir, "*.sst"))
-	d.must(err)
-	readerOptions := PebbleOptions(d.log.Logger).MakeReaderOptions()
-	for _, path := range tables {
-		file, err := vfs.Default.Open(path)
-		d.must(err)
-		readable, err := sstable.NewSimpleReadable(file)
-		d.must(err)
-		table, err := sstable.NewReader(context.Background(), readable, readerOptions)
-		d.must(err)
-		d.must(errors.Join(table.ValidateBlockChecksums(), table.Close()))
+// verify checks a file of a copy before another node trusts it, so that damage which this node has not yet come across does not spread.
+func (l diskLog) verify(path string) {
+	if filepath.Ext(path) != ".sst" {
+		return
 	}
+	file, err := vfs.Default.Open(path)
+	l.must(err)
+	readable, err := sstable.NewSimpleReadable(file)
+	l.must(err)
+	table, err := sstable.NewReader(context.Background(), readable, PebbleOptions(l.Logger).MakeReaderOptions())
+	l.must(err)
+	l.must(errors.Join(table.ValidateBlockChecksums(), table.Close()))
+}
+
+// unverified is the store as its replica has it, which verifies each table as it sends it. Reading a year's orders first would take minutes.
+type unverified struct{ *store }
+
+func (s unverified) Checkpoint(dir string) (index uint64, err error) {
+	err = s.useDisk(func() error {
+		if err := s.save(true); err != nil {
+			return err
+		}
+		index = s.Durable()
+		return s.disk.copyTo(dir)
+	})
+	if log := (diskLog{s.node.Log}); err == nil {
+		log.must(log.opens(dir))
+	}
+	return index, err
+}
+
+// Checkpoint makes a copy of the state in dir, and verifies it.
+func (s *store) Checkpoint(dir string) (index uint64, err error) {
+	if index, err = (unverified{s}).Checkpoint(dir); err != nil {
+		return 0, err
+	}
+	files, err := os.ReadDir(dir)
+	for _, f := range files {
+		diskLog{s.node.Log}.verify(filepath.Join(dir, f.Name()))
+	}
+	return index, err
 }

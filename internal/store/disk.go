@@ -160,11 +160,13 @@ func (d *disk) close() error {
 	return d.db.Close()
 }
 
-func (d *disk) must(err error) {
+func (l diskLog) must(err error) {
 	if err != nil {
-		d.log.Fatalf("%v", err)
+		l.Fatalf("%v", err)
 	}
 }
+
+func (d *disk) must(err error) { d.log.must(err) }
 
 func (d *disk) Get(key []byte) []byte {
 	if d.keys.lacks(key) {

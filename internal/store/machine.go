@@ -133,21 +133,6 @@ func (s *store) Follow() {
 
 func (s *store) Durable() uint64 { return s.saver.durable.Load() }
 
-func (s *store) Checkpoint(dir string) (index uint64, err error) {
-	var from *disk
-	err = s.useDisk(func() error {
-		if err := s.save(true); err != nil {
-			return err
-		}
-		from, index = s.disk, s.Durable()
-		return from.copyTo(dir)
-	})
-	if err == nil {
-		from.verify(dir)
-	}
-	return index, err
-}
-
 func (s *store) Restore(dir string, index uint64) error {
 	s.saver.mu.Lock()
 	defer s.saver.mu.Unlock()

@@ -405,3 +405,22 @@ func count(c prometheus.Counter) float64 {
 	registry.MustRegister(c)
 	return must.Get(registry.Gather())[0].GetMetric()[0].GetCounter().GetValue()
 }
+
+func TestNoFileCountsUntilItsSourceHasVerifiedIt(t *testing.T) {
+	t.Parallel()
+	verified := make(chan struct{})
+	s := newStranding(t, 3, 0, func(cfg *Config) { cfg.Verify = func(string) { <-verified } })
+	s.strandBeyondTheLog()
+	s.start(s.away)
+	path := filepath.Join(s.away.node.cfg.catchUpPath(fetchedDir), "files", "ballast")
+	eventually(t, "every byte has come", func() bool {
+		info, err := os.Stat(path + partSuffix)
+		return err == nil && info.Size() == int64(s.away.machine.ballast)
+	})
+	s.moveOn()
+	if _, err := os.Stat(path); err == nil {
+		t.Error("it was taken")
+	}
+	close(verified)
+	s.wantCopies(1.1)
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -56,13 +57,16 @@ func listFiles(dir string) (files []fileHeader, err error) {
 	return files, err
 }
 
-// sendFile sends a file from an offset on.
-func sendFile(out *pacedWriter, dir string, h fileHeader, from int64) error {
+// sendFile sends a file from an offset on. Its checksum, without which the peer discards it, waits until it has been verified.
+func (n *Node) sendFile(out *pacedWriter, dir string, h fileHeader, from int64) error {
 	file, err := os.Open(filepath.Join(dir, h.Name))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Close() }() // It was only read.
+	var verifying sync.WaitGroup
+	defer verifying.Wait()
+	verifying.Go(func() { n.cfg.Verify(file.Name()) })
 	sum := crc32.New(castagnoli)
 	if _, err := io.CopyN(sum, file, from); err != nil {
 		return err
@@ -70,6 +74,7 @@ func sendFile(out *pacedWriter, dir string, h fileHeader, from int64) error {
 	if _, err := io.CopyBuffer(io.MultiWriter(sum, out), io.LimitReader(file, h.Size-from), make([]byte, chunkBytes)); err != nil {
 		return err
 	}
+	verifying.Wait()
 	return out.conn.Send(kindChecksum, jsonFrame{sum.Sum32()})
 }
 

@@ -94,6 +94,8 @@ type Config struct {
 	RetainBytes     int64         // default 256 MiB: the log that a leader itself sends to a follower that was away
 	// StateBytes is the size of a copy of the machine's state. It is called with no lock held.
 	StateBytes func() int64
+	// Verify is given each file of a checkpoint while that is sent, and does not return if it is damaged.
+	Verify func(path string)
 	// ReserveBytes of the disk stay free of what is kept for other stores.
 	ReserveBytes int64
 
@@ -114,6 +116,9 @@ func (cfg Config) withDefaults() (Config, error) {
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.absence = cmp.Or(cfg.absence, 30*time.Second)
 	cfg.fs, cfg.sendRate = cmp.Or(cfg.fs, defaultFS), cmp.Or(cfg.sendRate, sendRate)
+	if cfg.Verify == nil {
+		cfg.Verify = func(string) {}
+	}
 	if cfg.StateBytes == nil {
 		cfg.StateBytes = func() int64 { return 0 }
 	}

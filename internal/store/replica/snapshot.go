@@ -86,7 +86,7 @@ func (n *Node) sendSnapshot(s *session) error {
 	}
 	out := n.pace(s.Conn, "copy", func() int { return n.cfg.sendRate })
 	for _, f := range files {
-		if err := errors.Join(s.Send(kindFile, jsonFrame{f}), sendFile(out, dir, f, 0)); err != nil {
+		if err := errors.Join(s.Send(kindFile, jsonFrame{f}), n.sendFile(out, dir, f, 0)); err != nil {
 			return err
 		}
 	}

@@ -169,7 +169,7 @@ func (n *Node) supplyCopy(s *session, p *pin, wishes <-chan wish) error {
 		if piece.File < 0 || piece.File >= len(p.label.Files) {
 			return fmt.Errorf("the copy has no file %d", piece.File)
 		}
-		if err := errors.Join(n.cfg.at(stepSending), sendFile(out, p.dir.files(), p.label.Files[piece.File], piece.From)); err != nil {
+		if err := errors.Join(n.cfg.at(stepSending), n.sendFile(out, p.dir.files(), p.label.Files[piece.File], piece.From)); err != nil {
 			if _, ofDisk := errors.AsType[*os.PathError](err); ofDisk {
 				err = errors.Join(err, p.drop()) // The next try would fail in the same place.
 			}
