@@ -21,6 +21,8 @@ const (
 	logsTimeout = 10 * time.Second
 	// maxSpan is the most blocks in one call.
 	maxSpan = 1 << 16
+	// maxReading is how many ranges an endpoint that is behind may be asked for at once.
+	maxReading = 4
 	// maxWaiting is how many of an endpoint's subjects may wait before no more of its logs are read.
 	maxWaiting = 5000
 	// maxRemembered bounds each table that only saves questions.
@@ -68,17 +70,17 @@ type scan struct {
 // reader is one endpoint's part in a scan.
 type reader struct {
 	of *endpoint.Endpoint
-	// next is the first block that it has not given or skipped. Below done, the subjects that it named have all been reported.
+	// next is the first block that it has not been asked for or skipped. Below done, the subjects that it named have all been reported.
 	next, done uint64
-	// parcels are what it has given between those.
+	// parcels are what it has been asked for between those.
 	parcels []*parcel
 	stride  stride
-	// busy means that it has a call in flight, which is stale if a reorg has come since.
-	busy, stale bool
-	restUntil   time.Duration
+	// reading counts its calls in flight. passed counts those in a row that it has answered while behind, each of which allows one more.
+	reading, passed int
+	restUntil       time.Duration
 }
 
-// parcel is one reply's logs, of the blocks before end. So many of them wait for an answer.
+// parcel is one call's logs, of the blocks before end. So many of them wait for an answer, and the call counts as one until it returns.
 type parcel struct {
 	end     uint64
 	waiting int
@@ -118,10 +120,15 @@ func (s *scan) rewind(from uint64) {
 	from = max(from, s.start)
 	s.passed = min(s.passed, from)
 	for _, r := range s.readers {
-		r.next, r.done, r.stale, r.restUntil = min(r.next, from), min(r.done, from), r.busy, 0
-		for _, p := range r.parcels {
-			p.end = min(p.end, from)
-		}
+		r.rewind(from)
+	}
+}
+
+// rewind has the blocks from a number on asked for again, whatever has come or will come of the calls so far.
+func (r *reader) rewind(from uint64) {
+	r.next, r.done, r.restUntil = min(r.next, from), min(r.done, from), 0
+	for _, p := range r.parcels {
+		p.end = min(p.end, from)
 	}
 }
 
@@ -158,7 +165,7 @@ func (x *watched) advance(s *scan, goal order.BlockRef, now time.Duration) {
 	for _, e := range view.Informants {
 		r, last := s.readerOf(e.Endpoint), min(goal.Number, e.Highest.Number) // Some nodes give no logs, and no error, for blocks that they lack.
 		forked := goal.Hash != common.Hash{} && e.Highest.Number == goal.Number && e.Highest != goal
-		if from := max(r.next, agreed); !r.busy && !forked && from <= last && now >= r.restUntil && r.settle() < maxWaiting {
+		if from := max(r.next, agreed); r.reading <= min(r.passed, maxReading-1) && !forked && from <= last && now >= r.restUntil && r.settle() < maxWaiting {
 			x.read(s, r, from, last, now)
 		}
 	}
@@ -170,12 +177,16 @@ func (x *watched) read(s *scan, r *reader, from, last uint64, now time.Duration)
 	if s == &x.tip {
 		period = tipPeriod
 	}
-	if r.busy, r.stale = true, false; filter.To == last {
+	p := &parcel{end: filter.To + 1, waiting: 1}
+	if r.next, r.parcels, r.reading = p.end, append(r.parcels, p), r.reading+1; filter.To == last {
 		r.restUntil = now + period
 	}
 	x.watcher.ask(&Ask{Of: r.of, Timeout: logsTimeout, Filter: filter, take: func(result Result, now time.Duration) {
-		r.busy = false
+		if r.reading, r.passed, p.waiting = r.reading-1, r.passed+1, p.waiting-1; result.Err != nil || filter.To == last {
+			r.passed = 0
+		}
 		if result.Err != nil {
+			r.rewind(from)
 			if r.restUntil = now; !errors.Is(result.Err, chain.ErrRefused) || !r.stride.refused(span, now) {
 				r.restUntil += failureRest
 			}
@@ -183,11 +194,6 @@ func (x *watched) read(s *scan, r *reader, from, last uint64, now time.Duration)
 			return
 		}
 		r.stride.took(span, now)
-		if !r.stale {
-			r.next = filter.To + 1
-		}
-		p := &parcel{end: r.next}
-		r.parcels = append(r.parcels, p)
 		x.takeLogs(s, r.of, p, filter, result.Logs, now)
 	}})
 }
@@ -200,7 +206,7 @@ func (x *watched) takeLogs(s *scan, by *endpoint.Endpoint, p *parcel, filter *ch
 			x.misfit = misfit{err, now}
 		}
 		for _, subject := range subjects {
-			hint := want{subject: subject, class: background, minBlock: block, by: by}
+			hint := want{subject: subject, class: background, minBlock: block, by: []*endpoint.Endpoint{by}}
 			last, known := x.settled[subject]
 			if s == &x.tip {
 				last, known = x.hinted[subject]

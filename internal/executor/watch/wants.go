@@ -27,8 +27,8 @@ type want struct {
 	class   class
 	// minBlock is the oldest block whose answer is of use.
 	minBlock uint64
-	// by is the endpoint whose log named it, or nil for the leader.
-	by *endpoint.Endpoint
+	// by has each endpoint whose log named it, and nil for the leader. It has a place in the queue of each.
+	by []*endpoint.Endpoint
 	// parcels wait for its answer.
 	parcels []*parcel
 	// disputes counts the ballots in a row whose endpoints differed on it.
@@ -71,27 +71,36 @@ func (q *wants) queueOf(c class, by *endpoint.Endpoint) *queue {
 	return q.queues[c][i]
 }
 
-// merge returns the one want of a subject, and whether that needs a place in a queue.
-func (q *wants) merge(w want) (_ *want, unlisted bool) {
-	known := q.all[w.subject]
+// merge returns the one want of a subject, and the queues in which that needs a place.
+func (q *wants) merge(w want) (known *want, lines []*queue) {
+	known = q.all[w.subject]
 	if known == nil {
 		if q.all == nil {
 			q.all = map[order.Subject]*want{}
 		}
-		q.all[w.subject] = &w
-		return &w, true
+		known = &want{subject: w.subject, class: w.class}
+		q.all[w.subject] = known
 	}
-	unlisted = w.class < known.class || w.class == known.class && w.by != known.by
+	listed := len(known.by)
+	if w.class < known.class {
+		listed = 0
+	}
+	for _, by := range w.by {
+		if !slices.Contains(known.by, by) {
+			known.by = append(known.by, by)
+		}
+	}
 	known.class, known.minBlock, known.disputes = min(w.class, known.class), max(w.minBlock, known.minBlock), max(w.disputes, known.disputes)
-	if known.parcels = append(known.parcels, w.parcels...); unlisted {
-		known.by = w.by
+	known.parcels = append(known.parcels, w.parcels...)
+	for _, by := range known.by[listed:] {
+		lines = append(lines, q.queueOf(known.class, by))
 	}
-	return known, unlisted
+	return known, lines
 }
 
 func (q *wants) add(w want) {
-	if merged, unlisted := q.merge(w); unlisted {
-		line := q.queueOf(w.class, w.by)
+	merged, lines := q.merge(w)
+	for _, line := range lines {
 		line.wants = append(line.wants, merged)
 	}
 }
@@ -100,8 +109,8 @@ func (q *wants) add(w want) {
 func (q *wants) putBack(wants []want) {
 	fronts := map[*queue][]*want{}
 	for _, w := range wants {
-		if merged, unlisted := q.merge(w); unlisted {
-			line := q.queueOf(w.class, w.by)
+		merged, lines := q.merge(w)
+		for _, line := range lines {
 			fronts[line] = append(fronts[line], merged)
 		}
 	}
@@ -123,7 +132,7 @@ func (q *wants) take(c class, most int, at, head uint64) (taken []want) {
 			continue
 		}
 		delete(q.all, w.subject)
-		if w.by = line.by; min(w.minBlock, head) > at {
+		if min(w.minBlock, head) > at {
 			early = append(early, *w)
 		} else {
 			taken = append(taken, *w)

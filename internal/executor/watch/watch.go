@@ -149,7 +149,7 @@ func (w *Watcher) Tell(m *wire.Watching) {
 			x.old.start = max(told.Next, told.Watch.FromBlock)
 		}
 		for _, due := range told.Due {
-			asked := want{subject: due.Subject, class: background, minBlock: due.MinBlock}
+			asked := want{subject: due.Subject, class: background, minBlock: due.MinBlock, by: []*endpoint.Endpoint{nil}}
 			if due.Urgent {
 				asked.class = urgent
 			}

@@ -85,12 +85,12 @@ func TestOldLogsAreReadInRangesThatHalveAndGoOnAfterAFailover(t *testing.T) {
 	if r.run(300 * time.Millisecond); r.heard[1000].at == 0 {
 		t.Error("a new log waited for the old ones")
 	}
-	r.run(8 * time.Second)
+	r.run(3 * time.Second)
 	if r.next < 10_000 || r.next > 25_000 || r.last.ReadTo != r.next-1 {
 		t.Fatalf("midway, the watch is at %+v", r.last)
 	}
 	r.restart()
-	r.run(12 * time.Second)
+	r.run(5 * time.Second)
 	r.expectPresent()
 	if n := r.nodes[0]; r.next < 30_000 || n.logCalls > 800 || n.refusals > 40 {
 		t.Errorf("the cursor is at %d after %d calls, of which %d were refused", r.next, n.logCalls, n.refusals)
