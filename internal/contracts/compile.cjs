@@ -1,14 +1,18 @@
-// Compiles the Solidity files of one folder, for `go generate`. That is the current one unless --in names another.
+// Compiles the Solidity files of one folder, for `go generate`. That is the current one unless --in names another. --with adds a file from elsewhere.
 // Each argument is Contract.part=file, where the part is runtime, creation or abi.
 const fs = require("node:fs");
 const { execFileSync } = require("node:child_process");
+const { basename } = require("node:path");
 const { parseArgs } = require("node:util");
 
-const { values, positionals } = parseArgs({ options: { in: { type: "string", default: "." } }, allowPositionals: true });
+const { values, positionals } = parseArgs({ options: { in: { type: "string", default: "." }, with: { type: "string" } }, allowPositionals: true });
 process.chdir(values.in);
 
 const names = fs.readdirSync(".").filter((name) => name.endsWith(".sol"));
 const sources = Object.fromEntries(names.map((name) => [name, { content: fs.readFileSync(name, "utf8") }]));
+if (values.with) {
+  sources[basename(values.with)] = { content: fs.readFileSync(values.with, "utf8") };
+}
 const version = sources[names[0]].content.match(/pragma solidity ([\d.]+);/)[1];
 const input = JSON.stringify({
   language: "Solidity",

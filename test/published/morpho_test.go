@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/ethereum/go-ethereum"
@@ -30,10 +31,10 @@ func BenchmarkMorpho(b *testing.B) {
 	})
 }
 
-// compileMorpho returns what deploys one of its contracts. Its package has only their source.
-func (n *node) compileMorpho() func(folder, name string, args ...any) contract {
+// compiledMorpho is the compiler's output. Its package has only the source.
+var compiledMorpho = sync.OnceValue(func() []byte {
 	root, sources := os.DirFS("node_modules/@morpho-org/morpho-blue/src"), map[string]map[string]string{}
-	must.Do(n.b, fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+	must.Succeed(fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(path) == ".sol" {
 			sources[path] = map[string]string{"content": string(must.Get(fs.ReadFile(root, path)))}
 		}
@@ -42,6 +43,11 @@ func (n *node) compileMorpho() func(folder, name string, args ...any) contract {
 	settings := json.RawMessage(`{"viaIR": true, "optimizer": {"enabled": true}, "outputSelection": {"*": {"*": ["abi", "evm.bytecode.object"]}}}`)
 	solc := exec.Command("node", "-p", `require("solc").compile(require("fs").readFileSync(0, "utf8"))`)
 	solc.Stdin = bytes.NewReader(must.Get(json.Marshal(map[string]any{"language": "Solidity", "sources": sources, "settings": settings})))
+	return must.Get(solc.Output())
+})
+
+// compileMorpho returns what deploys one of its contracts.
+func (n *node) compileMorpho() func(folder, name string, args ...any) contract {
 	var output struct {
 		Errors    []struct{ FormattedMessage string }
 		Contracts map[string]map[string]struct {
@@ -49,7 +55,7 @@ func (n *node) compileMorpho() func(folder, name string, args ...any) contract {
 			EVM struct{ Bytecode struct{ Object string } }
 		}
 	}
-	must.Do(n.b, json.Unmarshal(must.Get(solc.Output()), &output))
+	must.Do(n.b, json.Unmarshal(compiledMorpho(), &output))
 	if len(output.Contracts) == 0 {
 		n.b.Fatal(output.Errors)
 	}
