@@ -13,6 +13,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/kestrel-perps/kestrel/internal/cli/tables"
+	"github.com/kestrel-perps/kestrel/internal/executor/api"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store"
@@ -39,7 +40,7 @@ func (c *backupRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	node.DataDir = cmp.Or(c.DataDir, node.DataDir)
-	return backup.Run(ctx, node, config.PathsOf(c.Config))
+	return backup.Run(ctx, node, config.PathsOf(c.Config), api.AppendOrder)
 }
 
 type backupInitCmd struct {

@@ -23,7 +23,7 @@ func tryCredentials(ctx context.Context, cluster *config.Cluster) (findings []et
 		}
 	}
 	try("KMS", "a signer could not open its keys", "; for AWS's own KMS, drop endpoint= and set AWS_ENDPOINT_URL_KMS", slices.Collect(maps.Values(cluster.KeyURIs))...)
-	try("backup", "no backup could be written or read", "", cluster.Backup.Target)
+	try("backup", "no backup could be written or read", "", cluster.Backup.Target, cluster.Backup.Archive)
 	return findings
 }
 

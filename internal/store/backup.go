@@ -10,6 +10,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/backup"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
@@ -17,7 +18,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// outgoingDir holds a base while the backup reads it.
+// outgoingDir holds checkpoints while the backup reads them.
 const outgoingDir = "outgoing"
 
 func (s *store) outgoing() string { return filepath.Join(s.node.DataDir, outgoingDir) }
@@ -66,6 +67,11 @@ func (s *store) View(dir string, use func(ledger.Disk) error) error {
 	return diskLog{s.node.Log}.view(dir, use)
 }
 
+func (s *store) Ends(keys []string) (ends []order.Time) {
+	_ = s.useDisk(func() error { ends = ledger.EndsOf(s.disk, keys); return nil }) // Its failure stops the store.
+	return ends
+}
+
 // withoutBackup warns of a cluster that has no target, unless it is a rehearsal whose stores are all on loopback.
 func withoutBackup(cluster *config.Cluster, shard int) []wire.Warning {
 	deployed := slices.ContainsFunc(cluster.Stores, func(store config.Store) bool {
@@ -90,7 +96,7 @@ func (s *store) watchBackup() {
 	s.saver.backup.Sample(standing.Commit, s.node.Current().Backup.Target != "", time.Since(s.began))
 	var late []wire.Warning
 	if standing.Leading {
-		late = append(s.saver.backup.Warnings(s.shard), withoutBackup(s.node.Current(), s.shard)...)
+		late = slices.Concat(s.saver.backup.Warnings(s.shard), s.saver.backup.ArchiveWarnings(s.shard), withoutBackup(s.node.Current(), s.shard))
 	}
 	s.node.Warnings.Set("backup", late...)
 }

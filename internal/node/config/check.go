@@ -50,7 +50,8 @@ func (f *File) Check(path string) (*Cluster, error) {
 	cluster := &Cluster{ID: f.ID, Shards: 1, Tuning: c.tuning(f.Tuning)}
 	cluster.Lab = c.lab(f.Tuning, cluster.Tuning)
 	set(&cluster.Shards, f.Shards)
-	cluster.Backup = Backup{Target: strings.TrimSpace(f.Backup.Target), Keep: defaultKeep}
+	cluster.Backup = Backup{Target: strings.TrimSpace(f.Backup.Target), Keep: defaultKeep, Archive: strings.TrimSpace(f.Backup.Archive)}
+	c.require(cluster.Backup.Archive == "" || cluster.Backup.Target != "", "[backup]", "archive: the backup writes it, so first run `kestrel backup init`")
 	c.duration("[backup]", "keep", &cluster.Backup.Keep, f.Backup.Keep, time.Second)
 	c.require(f.ID != "", "id", "missing: `kestrel init` writes it")
 	if !c.require(cluster.Shards >= 1 && cluster.Shards <= order.Buckets, "shards", "must be from 1 to %d", order.Buckets) {

@@ -47,6 +47,8 @@ type Backup struct {
 	// Target is empty in a cluster without backups.
 	Target string
 	Keep   time.Duration
+	// Archive is empty in a cluster that keeps none.
+	Archive string
 }
 
 // defaultKeep lets damage that is done before a weekend be undone after it.

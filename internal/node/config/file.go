@@ -200,6 +200,8 @@ type BackupFile struct {
 	Target string `toml:"target,omitempty"`
 	// Keep is how long older backups are kept. The default is `"72h"`.
 	Keep *Duration `toml:"keep,omitempty"`
+	// Archive is another directory or prefix, where the backup keeps ended orders as daily JSON Lines, unencrypted.
+	Archive string `toml:"archive,omitempty"`
 }
 
 // TuningFile is the [tuning] table.

@@ -127,6 +127,10 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
 		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",
 	},
+	wire.ArchiveFailing: {
+		Why:    "The backup cannot bring the archive of ended orders up to date. The stores keep what it lacks.",
+		Advice: "Mend what the warning names. The archive then catches up by itself.",
+	},
 	wire.PrerequisiteUnknown: {
 		Why:    "Orders have waited for over a minute for a key, named in their `after`, that nobody has submitted. A stop among them protects nobody.",
 		Advice: "Submit that key. If it is mistyped, revise or cancel the orders that name it.",

@@ -6,12 +6,15 @@
 // Objects are encrypted, and never changed. Their names say what they hold, so the process that writes
 // them needs neither the secret key nor any state of its own.
 //
+// It also keeps the archive of ended orders, which is plain JSON on a target of its own.
+//
 // The backup asks and the stores answer. No store keeps anything for it or waits for it: if the log
 // has moved on too far, a new series begins.
 package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"sync"
@@ -46,9 +49,12 @@ func destinationOf(cluster *config.Cluster, paths config.Paths) (destination, er
 
 // Run backs up every shard until ctx ends. It outlasts any failure of the stores or of the target, and
 // follows changes of the target and of the recipients.
-func Run(ctx context.Context, node *config.Node, paths config.Paths) error {
+func Run(ctx context.Context, node *config.Node, paths config.Paths, render Render) error {
 	to, err := destinationOf(node.Cluster, paths)
 	if err != nil {
+		return err
+	}
+	if err := checkTargets(node.Cluster, paths); err != nil {
 		return err
 	}
 	if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
@@ -57,10 +63,7 @@ func Run(ctx context.Context, node *config.Node, paths config.Paths) error {
 	var reloading sync.WaitGroup
 	defer reloading.Wait()
 	reloading.Go(func() {
-		node.KeepReloading(ctx, func(next *config.Cluster) error {
-			_, err := OpenTarget(next.Backup.Target, paths)
-			return err
-		})
+		node.KeepReloading(ctx, func(next *config.Cluster) error { return checkTargets(next, paths) })
 	})
 	host, _ := os.Hostname() // It only labels series.
 	for ctx.Err() == nil {
@@ -71,11 +74,28 @@ func Run(ctx context.Context, node *config.Node, paths config.Paths) error {
 				shelf: ShelfOf(to.Target, node.Cluster.ID, shard), recipients: to.recipients, stores: &linkedStores{node: node, shard: shard}, host: host,
 				author: &node.TLS.Certificates[0], scratch: node.DataDir, keep: func() time.Duration { return node.Current().Backup.Keep }, log: node.Log.With("shard", shard),
 			}
+			a := &archiver{writer: w, settings: func() config.Backup { return node.Current().Backup }, paths: paths, render: render}
 			writers.Go(func() { w.run(writing) })
+			writers.Go(func() { a.run(writing) })
 		}
 		to = awaitChange(ctx, node, paths, to)
 		stop()
 		writers.Wait()
+	}
+	return nil
+}
+
+func checkTargets(cluster *config.Cluster, paths config.Paths) error {
+	target, err := OpenTarget(cluster.Backup.Target, paths)
+	if err != nil || cluster.Backup.Archive == "" {
+		return err
+	}
+	archive, err := OpenTarget(cluster.Backup.Archive, paths)
+	if err != nil {
+		return fmt.Errorf("the archive: %w", err)
+	}
+	if placeOf(target) == placeOf(archive) {
+		return errors.New("the archive is not encrypted, and needs another directory or prefix than the backup's target")
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func (l *Lag) Sample(commit uint64, configured bool, now time.Duration) {
 func (l *Lag) hear(p progress, store Standing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.expected, l.progress.Trouble, l.progress.Broken = true, p.Trouble, p.Broken
+	l.expected, l.progress.Trouble, l.progress.Broken, l.progress.ArchiveTrouble = true, p.Trouble, p.Broken, p.ArchiveTrouble
 	// Otherwise the backup holds another history than this store's, or this store is behind.
 	if p.Generation == store.Generation && p.Saved <= store.Commit {
 		l.progress = p
@@ -77,6 +77,16 @@ func (l *Lag) Behind() (lag time.Duration, expected bool) {
 		lag = l.sampled - l.marks[0].after
 	}
 	return lag, l.expected
+}
+
+// ArchiveWarnings returns a warning if the archive's last pass has failed.
+func (l *Lag) ArchiveWarnings(shard int) []wire.Warning {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.expected || l.progress.ArchiveTrouble == "" {
+		return nil
+	}
+	return []wire.Warning{{Kind: wire.ArchiveFailing, Node: "backup", Detail: fmt.Sprintf("shard %d: %s", shard, l.progress.ArchiveTrouble)}}
 }
 
 // Warnings returns a warning if the backup is late, or broken.

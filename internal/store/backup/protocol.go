@@ -8,6 +8,7 @@ import (
 	"io"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // Each request has a connection to itself:
@@ -28,6 +29,9 @@ type request struct {
 	Base bool
 	// Salt offers to take a base in parts, and Held has the IDs of those that need not be sent.
 	Salt, Held []byte `json:",omitempty"`
+	// Days asks for the ended orders that the archive lacks, and Ends when some keys ended.
+	Days *dayRequest `json:",omitempty"`
+	Ends []string    `json:",omitempty"`
 	// Progress is for the store to report, since it outlives a backup that dies.
 	Progress progress
 }
@@ -39,6 +43,8 @@ type progress struct {
 	Trouble string
 	// Broken means that the target has lost some of what was reported as saved.
 	Broken bool
+	// ArchiveTrouble is why the archive's last pass failed, if it did.
+	ArchiveTrouble string `json:",omitempty"`
 }
 
 // Standing is where a store stands.
@@ -61,7 +67,10 @@ type answer struct {
 	Base, Sum uint64
 	// InParts means that parts follow, and no tar file.
 	InParts bool
-	Problem string
+	// Archives means that a dayOffer follows. Ends has a time for each of the request's, or zero.
+	Archives bool
+	Ends     []order.Time `json:",omitempty"`
+	Problem  string
 }
 
 func sendJSON(conn *link.Conn, kind byte, value any) error {

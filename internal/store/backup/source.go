@@ -5,12 +5,15 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"net"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
@@ -33,16 +36,18 @@ type Store interface {
 	Checkpoint(dir string) (index uint64, err error)
 	// View gives use the state in a checkpoint.
 	View(dir string, use func(ledger.Disk) error) error
+	// Ends is ledger.EndsOf, for the state on disk. It returns nil if that has failed.
+	Ends(keys []string) []order.Time
 }
 
 // Source is a store's side of the backup.
 type Source struct {
 	Lag
-	// copying is held while a base goes out.
-	copying sync.Mutex
+	// copying is held while a base goes out, and archiving while ended orders do.
+	copying, archiving sync.Mutex
 }
 
-// Serve answers one request. scratch is a directory for a base, on the file system of the store's state.
+// Serve answers one request. scratch is a directory for checkpoints, on the file system of the store's state.
 func (s *Source) Serve(ctx context.Context, conn *link.Conn, store Store, scratch string) {
 	var r request
 	if receiveJSON(conn, kindRequest, &r) != nil {
@@ -57,9 +62,15 @@ func (s *Source) Serve(ctx context.Context, conn *link.Conn, store Store, scratc
 	s.hear(r.Progress, a.Standing)
 	out := bufio.NewWriterSize(&chunkWriter{ctx, conn, rate.NewLimiter(sendRate, chunkBytes)}, chunkBytes)
 	var err error
-	if r.Base {
-		err = s.sendBase(ctx, conn, out, r, a, store, scratch)
-	} else {
+	switch {
+	case r.Base:
+		err = s.sendBase(ctx, conn, out, r, a, store, filepath.Join(scratch, "base"))
+	case r.Days != nil:
+		err = s.sendArchive(ctx, conn, out, r.Days, a, store, filepath.Join(scratch, "archive"))
+	case r.Ends != nil:
+		a.Ends = store.Ends(r.Ends)
+		err = sendJSON(conn, kindAnswer, a)
+	default:
 		err = sendLog(conn, out, a, store, r.From)
 	}
 	if err != nil || out.Flush() != nil || conn.Send(kindEnd, link.Bytes(nil)) != nil {
@@ -112,7 +123,7 @@ func (s *Source) sendBase(ctx context.Context, conn *link.Conn, out *bufio.Write
 		if err := sendJSON(conn, kindAnswer, a); err != nil || !a.InParts {
 			return err
 		}
-		return sendParts(out, ledger.Rows(view), r.Salt, r.Held, scanPace(ctx))
+		return sendParts(out, ledger.Rows(view), r.Salt, r.Held, scanPace(ctx, conn))
 	})
 	if err != nil || a.InParts {
 		return err
@@ -121,9 +132,20 @@ func (s *Source) sendBase(ctx context.Context, conn *link.Conn, out *bufio.Write
 	return errors.Join(files.AddFS(os.DirFS(scratch)), files.Close())
 }
 
-func scanPace(ctx context.Context) func(bytes int) error {
-	pace := rate.NewLimiter(scanRate, maxPartBytes)
-	return func(bytes int) error { return pace.WaitN(ctx, min(bytes, maxPartBytes)) }
+func scanPace(ctx context.Context, conn *link.Conn) func(bytes int) error {
+	pace, owed := rate.NewLimiter(scanRate, maxPartBytes), 0
+	return func(bytes int) error {
+		if owed += bytes; owed < chunkBytes {
+			return nil
+		}
+		bytes, owed = min(owed, maxPartBytes), 0
+		select {
+		case <-conn.Closed(): // Nothing may be sent for long, which would show that the backup has gone.
+			return net.ErrClosed
+		default:
+			return pace.WaitN(ctx, bytes)
+		}
+	}
 }
 
 // chunkWriter has one chunk on its way at a time.

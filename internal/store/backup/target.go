@@ -57,6 +57,14 @@ func open(text string, paths config.Paths, reading bool) (Target, error) {
 	}
 }
 
+// placeOf is the same for two spellings of one target.
+func placeOf(target Target) string {
+	if b, remote := target.(*bucket); remote {
+		return b.client.EndpointURL().Host + "/" + b.name + "/" + b.prefix
+	}
+	return resolved(fmt.Sprint(target))
+}
+
 // Shelf is one shard's part of a target.
 type Shelf struct {
 	Target
@@ -69,6 +77,12 @@ type Shelf struct {
 func ShelfOf(target Target, cluster string, shard int) Shelf {
 	name := fmt.Sprintf("cluster-%s/shard-%d", url.PathEscape(cluster), shard)
 	return Shelf{target, name + "/", name + "-parts/", name + "-lists/"}
+}
+
+// on returns the same shard's part of another target.
+func (s Shelf) on(target Target) Shelf {
+	s.Target = target
+	return s
 }
 
 // putOnce is Put for a bucket that may refuse to replace what an earlier try has stored.

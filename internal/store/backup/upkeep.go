@@ -57,7 +57,7 @@ type upkeep struct {
 func (w *writer) keepUp(ctx context.Context) {
 	u := &upkeep{writer: w}
 	defer u.dropBase()
-	w.repeat(ctx, 1, func() (bool, error) { return false, u.step(ctx) })
+	w.repeat(ctx, upkeepTask, func() (bool, error) { return false, u.step(ctx) })
 }
 
 func (u *upkeep) step(ctx context.Context) error {
@@ -241,14 +241,11 @@ func (a alarmed) Read(into []byte) (int, error) {
 
 // spool reads a base that is no older than the log's end, so that the log goes on from it.
 func (u *upkeep) spool(ctx context.Context, store string, id seriesID, since *trail, held map[partID][]string, patience time.Duration) error {
-	file, err := os.CreateTemp(u.scratch, "base-")
+	file, err := unnamedFile(u.scratch)
 	if err != nil {
 		return err
 	}
 	u.base = &spooled{file: file, trail: since}
-	if err := os.Remove(file.Name()); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })

@@ -65,9 +65,16 @@ type writer struct {
 	saved uint64
 	// absent means that the target lacks the whole series. recheck, which outlasts that, has the upkeep list it.
 	absent, recheck bool
-	// troubles holds why the log's and the upkeep's last step failed.
-	troubles [2]string
+	// troubles holds why each task's last step failed.
+	troubles [tasks]string
 }
+
+const (
+	logTask = iota
+	upkeepTask
+	archiveTask
+	tasks
+)
 
 func (w *writer) run(ctx context.Context) {
 	defer w.polls.Wait()
@@ -75,7 +82,7 @@ func (w *writer) run(ctx context.Context) {
 	defer upkeep.Wait()
 	upkeep.Go(func() { w.keepUp(ctx) })
 	w.poll(ctx)
-	w.repeat(ctx, 0, func() (again bool, err error) {
+	w.repeat(ctx, logTask, func() (again bool, err error) {
 		defer w.poll(ctx)
 		return w.advance(ctx)
 	})
@@ -215,7 +222,7 @@ func (w *writer) poll(ctx context.Context) {
 func (w *writer) progress() progress {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := progress{Trouble: cmp.Or(w.troubles[:]...)}
+	p := progress{Trouble: cmp.Or(w.troubles[logTask], w.troubles[upkeepTask]), ArchiveTrouble: w.troubles[archiveTask]}
 	if w.series != nil {
 		p.Generation, p.Saved = w.series.generation, w.series.reach()
 		w.saved = max(w.saved, p.Saved)

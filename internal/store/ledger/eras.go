@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -85,15 +83,4 @@ func dated(id []byte, o *order.Order, signedIn uint8, a *order.Attempt) []byte {
 func era(count uint64) uint64 {
 	cut := max(bits.Len64(count)-1-eraBits, 0)
 	return count >> cut << cut
-}
-
-// timesOf reads two fields of a stored order, in a fraction of the time that all would take.
-func timesOf(value []byte) (accepted, ended order.Time) {
-	_, rest, _ := msgp.ReadArrayHeaderBytes(value) // What is no order gives zeros.
-	for range 3 {                                  // Its ID, its spec and its state.
-		rest, _ = msgp.Skip(rest)
-	}
-	rest, _ = accepted.UnmarshalMsg(rest)
-	_, _ = ended.UnmarshalMsg(rest)
-	return accepted, ended
 }

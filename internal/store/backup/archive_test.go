@@ -1,0 +1,188 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+)
+
+// books is a real ledger that stands in for a shard's stores, with an archive of it.
+type books struct {
+	*testing.T
+	disk       *memdisk.Disk
+	ledger     *ledger.Ledger
+	generation uint64
+	target     *memory
+	// today is the day of January 2027 on the stores' clock.
+	today int
+}
+
+func newBooks(t *testing.T) *books {
+	b := &books{T: t, target: newMemory()}
+	b.restore(new(memdisk.Disk))
+	b.apply(ledger.Op{Raise: archiveFrom})
+	return b
+}
+
+func (b *books) restore(disk *memdisk.Disk) {
+	b.disk, b.ledger, b.generation = disk, must.Get(ledger.Open(disk, 0, 1)), b.generation+1
+}
+
+func (b *books) now() order.Time {
+	return order.TimeOf(time.Date(2027, time.January, b.today, 12, 0, 0, 0, time.UTC))
+}
+
+func (b *books) apply(op ledger.Op) {
+	b.ledger.Apply(b.ledger.Applied()+1, &ledger.Command{Time: b.now(), Ops: []ledger.Op{op}})
+	checkpoint := b.ledger.Checkpoint()
+	checkpoint.Write(b.disk)
+	b.ledger.Saved(checkpoint)
+}
+
+func (b *books) rest(key string) {
+	b.apply(ledger.Op{Submit: []ledger.Submission{{Spec: &order.Spec{Key: key, ChainID: 1, Trigger: &order.Condition{Op: order.Lt}}}}})
+}
+
+func (b *books) end(day int, keys ...string) {
+	b.today = day
+	for _, key := range keys {
+		b.rest(key)
+	}
+	b.apply(ledger.Op{Cancel: keys})
+}
+
+func (*books) names() []string { return nil }
+
+func (b *books) ask(_ context.Context, _ string, r request, use func(answer, io.Reader) error) error {
+	var rest bytes.Buffer
+	if out := bufio.NewWriter(&rest); r.Days != nil {
+		must.Do(b, sendDays(out, b.disk, r.Days, b.generation, func(int) error { return nil }))
+		must.Do(b, out.Flush())
+	}
+	return use(answer{Standing: Standing{Generation: b.generation}, Archives: true, Ends: ledger.EndsOf(b.disk, r.Ends)}, &rest)
+}
+
+// pass is that of a new process.
+func (b *books) pass(target Target) (more bool, _ error) {
+	a := &archiver{writer: &writer{stores: b, scratch: b.TempDir(), log: slog.New(slog.DiscardHandler)}, render: func(to []byte, o *order.Order) []byte {
+		return fmt.Appendf(to, `{"key":%q,"chain_id":%d}`, o.Spec.Key, o.Spec.ChainID)
+	}}
+	return a.pass(b.Context(), ShelfOf(target, "test", 0), polled{Standing: Standing{Generation: b.generation}})
+}
+
+// days returns the day of each line, by its key. No key may have two.
+func (b *books) days() map[string]int {
+	b.Helper()
+	days := map[string]int{}
+	for name, object := range b.target.objects {
+		day, err := time.Parse("cluster-test/shard-X/orders/2006-01-02.jsonl.gz", strings.Replace(name, "shard-0", "shard-X", 1))
+		if err != nil {
+			continue
+		}
+		for line := range strings.Lines(string(must.Get(io.ReadAll(must.Get(gzip.NewReader(bytes.NewReader(object.content))))))) {
+			key := strings.Split(line, `"`)[3]
+			if days[key] != 0 || !strings.Contains(line, `"chain_id":1`) {
+				b.Fatalf("%s stands twice, or has lost its detail: %s", key, line)
+			}
+			days[key] = day.YearDay()
+		}
+	}
+	return days
+}
+
+func (b *books) expectArchive(want map[string]int) {
+	b.Helper()
+	for more := true; more; {
+		more = must.Get(b.pass(b.target))
+	}
+	if got := b.days(); !maps.Equal(got, want) {
+		b.Fatalf("the archive has %v, not %v", got, want)
+	}
+}
+
+func TestTheArchiveHasEachEndedOrderOnItsDayAndWritesOnlyWhatHasChanged(t *testing.T) {
+	b := newBooks(t)
+	b.rest("stop")
+	b.end(1, "a", "b")
+	b.end(2, "c")
+	b.expectArchive(map[string]int{"a": 1, "b": 1, "c": 2})
+	first := "cluster-test/shard-0/orders/2027-01-01.jsonl.gz"
+	before := b.target.objects[first].at
+	b.end(2, "stop")
+	delete(b.target.objects, "cluster-test/shard-0/"+indexName)
+	want := map[string]int{"a": 1, "b": 1, "c": 2, "stop": 2}
+	if b.expectArchive(want); b.target.objects[first].at != before {
+		t.Error("a day was written again with the same lines")
+	}
+	delete(b.target.objects, first)
+	b.expectArchive(want)
+}
+
+func TestALongPastIsArchivedInSeveralPasses(t *testing.T) {
+	b, want := newBooks(t), map[string]int{}
+	for day := 1; day <= filesPerPass+2; day++ {
+		b.end(day, fmt.Sprint(day))
+		want[fmt.Sprint(day)] = day
+	}
+	b.expectArchive(want)
+}
+
+// losesThreeDays archives orders that a restore then takes away, and that end anew on the fifth day or never.
+func losesThreeDays(b *books) {
+	b.rest("reopened")
+	b.end(1, "kept")
+	kept := b.disk.Clone()
+	b.end(1, "replayed")
+	b.end(2, "reopened", "forgotten")
+	b.end(3, "late")
+	b.expectArchive(map[string]int{"kept": 1, "replayed": 1, "reopened": 2, "forgotten": 2, "late": 3})
+	b.restore(kept)
+	b.end(5, "replayed", "reopened")
+}
+
+func TestAnOrderStandsOnceThroughARestoreAndAKillOrAFullDiskAtAnyStep(t *testing.T) {
+	for calls, reached := 0, true; reached; calls++ {
+		b := newBooks(t)
+		losesThreeDays(b)
+		target := &interrupted{Target: b.target, calls: calls, before: func() error { return syscall.ENOSPC }}
+		_, err := b.pass(target)
+		if reached = target.calls < 0; reached == (err == nil) || b.days()["forgotten"] != 2 {
+			t.Fatalf("after %d calls it says %v, with %v", calls, err, b.days())
+		}
+		want := map[string]int{"kept": 1, "replayed": 5, "reopened": 5, "forgotten": 2, "late": 3}
+		b.expectArchive(want)
+		b.end(6, "late")
+		want["late"] = 6
+		b.expectArchive(want)
+	}
+}
+
+func TestADayThatCannotBeReadIsNotWrittenOver(t *testing.T) {
+	b := newBooks(t)
+	b.end(1, "a")
+	b.expectArchive(map[string]int{"a": 1})
+	name := "cluster-test/shard-0/orders/2027-01-01.jsonl.gz"
+	for _, size := range []int{len(b.target.objects[name].content) - 1, 3} {
+		cut := b.target.objects[name].content[:size]
+		b.target.objects[name] = kept{content: cut}
+		_, err := b.pass(b.target)
+		if expectText(t, err, name, "put it back"); !slices.Equal(b.target.objects[name].content, cut) {
+			t.Error("it was replaced")
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"iter"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Ended is the stored row of an order or a carrier that has ended.
+type Ended struct {
+	Row     []byte
+	At      order.Time
+	Carrier bool
+}
+
+// AllEnded visits those of a saved state, by their IDs. What it yields is valid until the next step.
+func AllEnded(view Disk) iter.Seq[Ended] {
+	return func(yield func(Ended) bool) {
+		for _, row := range scanTable(view, tableOrder) {
+			if _, at := timesOf(row); at != 0 && !yield(Ended{row, at, order.IsCarrierKey(keyOf(row))}) {
+				return
+			}
+		}
+	}
+}
+
+// EndsOf returns when each key ended, or zero if it is open or unknown.
+func EndsOf(view Disk, keys []string) []order.Time {
+	ends := make([]order.Time, len(keys))
+	for i, key := range keys {
+		if id := readID(view, key); id != 0 {
+			ends[i] = readOrders(view, []order.ID{id})[0].EndedAt
+		}
+	}
+	return ends
+}
+
+// These read a field or two of a stored order, in a fraction of the time that all would take. What is no order gives zeros.
+
+func keyOf(row []byte) string {
+	_, rest, _ := msgp.ReadArrayHeaderBytes(skipFields(row, 1))
+	key, _, _ := msgp.ReadStringZC(rest)
+	return string(key)
+}
+
+func timesOf(row []byte) (accepted, ended order.Time) {
+	rest, _ := accepted.UnmarshalMsg(skipFields(row, 3))
+	_, _ = ended.UnmarshalMsg(rest)
+	return accepted, ended
+}
+
+func skipFields(row []byte, count int) []byte {
+	_, rest, _ := msgp.ReadArrayHeaderBytes(row)
+	for range count {
+		rest, _ = msgp.Skip(rest)
+	}
+	return rest
+}
