@@ -39,6 +39,6 @@ Suspended orders no longer make the time `unknown`. An order whose time is set b
 ## The rest
 
 Earlier tries show their times, an order its `min_block`, and a note that no check made has no "block 0". The table of chains fits at 1,280 px, Back closes the dialog, and a link in it keeps the focus there.
-Resuming still replaces who paused: that field is the last change of mode, and the executors' logs have each one.
+From version 8 a skip gives its reading in decimal too. Resuming still replaces who paused: that field is the last change of mode, and the executors' logs have each one.
 
 **Tests.** `TestAFigureThatWasNeverReadIsNotShownAsZero`, `TestACarrierShowsItsOwnFeeAndWhatItDidForEachMember`, the held cases of `TestATimeToDrainIsShownOnlyIfItHoldsWhetherOrNotShardsShareALimit`, and the page's tests in Chromium.

@@ -182,6 +182,7 @@ func (l *Ledger) includeCarrier(ln *lane, carrier *order.Order, in *order.Inclus
 	parts := make([]order.Inclusion, len(members))
 	if in != nil {
 		parts = splitInclusion(in, withMeanings(receipt, carrier, members), billsOf(carrier, receipt), len(members))
+		l.spellReadings(parts, receipt)
 		in = new(*in)
 		in.Unshared = l.capShares(parts, members, carrier.ID)
 	}

@@ -179,6 +179,22 @@ var skips = map[contracts.Outcome]order.Failure{
 	contracts.PostconditionUnread: {Reason: order.PreconditionFailed, Detail: "a postcondition could not be read, so its call was undone"},
 }
 
+// spellsReadingsFrom is the version from which a skip gives its reading in decimal too, as an order gives its threshold.
+const spellsReadingsFrom = 8
+
+func (l *Ledger) spellReadings(parts []order.Inclusion, receipt *wire.Receipt) {
+	for place := range parts {
+		r := parts[place].Record
+		if l.version < spellsReadingsFrom || r == nil || r.Outcome != contracts.ConditionFalse && r.Outcome != contracts.PostconditionFalse {
+			continue
+		}
+		word := new(uint256.Int).SetBytes([]byte(receipt.Members[place].Data))
+		if parts[place].Revert += ", which is " + order.Decimal(word, true); word.Sign() < 0 {
+			parts[place].Revert += " if signed"
+		}
+	}
+}
+
 func whySkipped(receipt *wire.MemberReceipt) string {
 	switch outcome := receipt.Record.Outcome; {
 	case outcome == contracts.ConditionFalse || outcome == contracts.PostconditionFalse:
@@ -211,7 +227,9 @@ func (l *Ledger) noteLostMembers(c *chain, carrier *Outside, receipt *wire.Recei
 	if receipt.Reverted || len(calls) == 0 {
 		return
 	}
-	for place, in := range splitInclusion(&carrier.Inclusion, receipt, receipt.Tx.Updates, len(calls)) {
+	parts := splitInclusion(&carrier.Inclusion, receipt, receipt.Tx.Updates, len(calls))
+	l.spellReadings(parts, receipt)
+	for place, in := range parts {
 		if place >= len(receipt.Members) || l.version < sumsTriesFrom && !isLostCall6(&in, place) { // Only its record has its mark.
 			continue
 		}

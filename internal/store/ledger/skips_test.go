@@ -1,12 +1,14 @@
 package ledger_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
@@ -81,4 +83,22 @@ func TestSkipsThatAreNoLongerListedKeepWhatTheyPaidToUpdates(t *testing.T) {
 			r.Fatalf("it shows %d wei", paid)
 		}
 	})
+}
+
+// Bug 519.
+func TestASkipGivesItsReadingInDecimalFromVersion8(t *testing.T) {
+	endsIn := func(want string) func(*guardRig) {
+		return func(r *guardRig) {
+			r.accept(spec("a"))
+			r.fates(outcomes{"a": contracts.ConditionFalse})
+			must.Do(r, r.try(laneA, guardA, "a"))
+			r.include(laneA)
+			r.finalize()
+			if got := r.Order("a").Tries[0].Failure.Detail; !strings.HasSuffix(got, want) {
+				r.Fatalf("it says %q", got)
+			}
+		}
+	}
+	runGuarded(t, endsIn("it read 0x0, which is 0"))
+	runGuardedAt6(t, endsIn("it read 0x0"))
 }
