@@ -12,7 +12,9 @@
 | When are a suspension's orders counted? | Once, as its dialog opens | Each second: the count visits every unsigned order under the leader's lock, and tabs are left open. |
 | Release or cancel? | Neither is preselected. | One can double a trade, and the other leaves a trader bare. |
 | Who hashes a function's signature? | The API, whose input is `function` as people write it | The page has no Keccak, and a library for one field is not worth it. |
+| How is a story drawn? | A bar for each cause, longest first, and below it the moments since firing | One bar in segments: the waits are totals, and it would suggest an order of events that is not recorded. |
 
-None of this was measured. `admin.test.ts` drives each change in Chromium on two shards, and has another origin post and frame.
+A stop was delayed by each of a pause, fees, a suspension, a failing check, a stuck lane, dead endpoints and a quota, once each. The first line named the cause each time. Dead endpoints show as a late firing.
+None of the rest was measured. `admin.test.ts` drives each change in Chromium on two shards, and has another origin post and frame.
 
 **Limits.** The page sets no ceilings and no draining, and does not list a rehearsal's report. It asks only the executor that served it.

@@ -38,4 +38,4 @@ So the guide now cancels by the other keeper's records alone, and adds the rest 
 - Orders are sifted alone, so the rehearsal shows both members of an `oco` set as passing, and nothing that waits `after` another.
 - `suspend list` visits every unsigned order under the leader's lock, and it and `lift` need every shard.
 - A restore brings back the backup's suspensions. The recovery leaves the chain paused.
-- The report needs its suspension in force, and goes through every order ever saved, since no index has the failed ones.
+- The report needs its suspension in force, and goes through every order ever saved, since no index has the failed ones. With 200,000 stops, of which 10,000 had passed, it took 6.6 s and the counts 36 ms, in one run on a busy host.

@@ -25,7 +25,8 @@ export function drawHeld({ chains, suspensions = [] }: Status, admin: boolean): 
   const blocked = chains.flatMap(({ chainId, blocked = [] }) => blocked.map((one) => ({ ...one, chainId })));
   byId("blocking").hidden = blocked.length === 0;
   show("blocked", table(blockedColumns, blocked));
-  byId("suspending").hidden = !admin && suspensions.length === 0;
+  // While no shard answers there are no chains, and nothing is known of suspensions.
+  byId("suspending").hidden = chains.length === 0 || (!admin && suspensions.length === 0);
   show("suspend", admin && button("suspend", chains.map(({ chainId }) => chainId).join(), "orders"));
   show(
     "suspensions",

@@ -13,6 +13,7 @@ import type {
 import { type Child, type Column, chip, code, facts, h, note, orderLink, table } from "./dom.ts";
 import { count, exact, instant } from "./format.ts";
 import { words } from "./problems.ts";
+import { drawTimeline } from "./timeline.ts";
 
 const tones = {
   waiting: "muted",
@@ -125,6 +126,7 @@ function drawReplaced(key: string, { nonce, signer, txHash }: Order | EarlierTry
 
 function drawOrder(order: Order): Child[] {
   const { lastCheck, preconditions = [], postconditions, feePaid, queue, successor, skipReason, carrier } = order;
+  const reading = order.triggerReading;
   const paidFor = order.tries ? "over all tries" : `for ${count(order.gasUsed ?? 0)} gas`;
   const summary = facts([
     ["Key", code(order.key)],
@@ -146,6 +148,7 @@ function drawOrder(order: Order): Child[] {
     ["Stopping", failure(order.stopping)],
     ["Outcome", [order.outcome, skipReason && words(skipReason), order.revertReason].filter(Boolean).join(": ")],
     ["Last check", lastCheck && `${failure(lastCheck)} (${seen(lastCheck)})`],
+    ["Trigger read", reading && `${reading.value} (${seen(reading)})`],
     ["Would have gone", order.wouldHaveGone && seen(order.wouldHaveGone)],
     ["Accepted", instant(order.acceptedAt)],
     ["Not before", instant(order.notBefore)],
@@ -181,6 +184,7 @@ function drawOrder(order: Order): Child[] {
   ]);
   return [
     h("dl", { class: "facts" }, ...summary),
+    ...drawTimeline(order),
     h("h3", {}, "Attempts"),
     order.attempts.length > 0
       ? h("div", { class: "scroll" }, table(attemptColumns(order), order.attempts))

@@ -24,6 +24,7 @@ export function follow(load: () => Promise<Panel>): void {
   let shown: Panel | undefined;
   void poll(async () => {
     if (following !== load) return false;
+    const settled = shown?.settled; // An order's last waits are saved just after its end, so it is read once more.
     let error: unknown;
     try {
       shown = await load();
@@ -34,7 +35,7 @@ export function follow(load: () => Promise<Panel>): void {
     show("order-title", shown?.title ?? "Lookup");
     show("order-problem", error !== undefined && (shown ? "Stale. " : "") + messageOf(error));
     show("history", ...(shown?.body ?? []));
-    return shown ? !shown.settled : error instanceof ApiError && error.mayPass;
+    return shown ? !(settled && shown.settled) : error instanceof ApiError && error.mayPass;
   });
 }
 

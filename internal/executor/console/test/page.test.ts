@@ -1,8 +1,8 @@
 // The page in Chromium, against a real cluster.
 import assert from "node:assert/strict";
 import { type TestContext, test } from "node:test";
-import { Kestrel } from "@kestrel-perps/client";
-import { parseEther, toHex } from "viem";
+import { Kestrel, type NewOrder } from "@kestrel-perps/client";
+import { encodeFunctionData, parseAbi, parseEther, toHex } from "viem";
 import { buy, run, sim, startDevnet, until } from "../../../../clients/typescript/test/devnet.ts";
 import { lookUp, openPage, sees } from "./browser.ts";
 
@@ -61,6 +61,19 @@ test("a watch shows its lag, its subjects and a bad answer, whose words stay tex
     route.fulfill({ json: { ...(await (await route.fetch()).json()), watches: [watch] } }),
   );
   await sees(page, "#watches", "loans90011,20033 armed1 unresolved0x7 is unresolved: it reverted: <b>no</b>");
+
+  const [subject, key] = [{ ...watch.bad, version: "0" }, "{kestrel-watch:loans:0x7}1"];
+  const runs = [{ key, state: "failed", failure: { reason: "reverted", detail: "<i>" }, attempts: [] }];
+  await page.route("**/v1/watches/loans/subjects?*state=unresolved", (r) =>
+    r.fulfill({ json: { subjects: [subject] } }),
+  );
+  await page.route("**/v1/watches/loans/subjects/*7", (r) => r.fulfill({ json: { subject, runs } }));
+  await page.getByRole("link", { name: "1 unresolved" }).click();
+  await sees(page, "#order", "that are unresolvedClose SubjectStateVersionRun0x7unresolvedit reverted: <b>no</b>");
+  await page.keyboard.press("Escape");
+  await page.locator("#subject").fill(" 7 ");
+  await page.keyboard.press("Enter");
+  await sees(page, "#history", `${key}failedreverted: <i>`);
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
@@ -224,6 +237,24 @@ test("a paused chain is one problem that says who paused it, and its queue shows
   await until("its fee", async () => Number(await cells.last().innerText()) > 0);
 });
 
+test("a stop shows its trigger's reading, and then why it was late", async (t) => {
+  const data = encodeFunctionData({ abi: parseAbi(["function price(uint256)"]), args: [0n] });
+  const stop = (value: bigint): NewOrder => ({
+    ...buy("late", chain),
+    revision: value === 0n ? 1 : 2,
+    trigger: { to: chain.perps, data, op: "lte", signed: false, value },
+  });
+  await kestrel.submit(stop(0n));
+  const page = await open(t, `#token=${dev.token}&order=late`);
+  await sees(page, "#history", /Trigger read2500 \(block \d/);
+  await kestrel.setChain(chain.chain_id, { mode: "paused" });
+  await kestrel.submit(stop(2500n));
+  await sees(page, "#waits li", /\d spause: its chain or its lanes were paused/);
+  await kestrel.setChain(chain.chain_id, { mode: "active" });
+  await sees(page, "#timeline", /Accepted.*Fired on 2500 in block.*Signed.*Included in block.*Confirmed/);
+  await sees(page, "#history h3", "from firing to its block");
+});
+
 test("each endpoint's use is shown against its limit, by kind of work", async (t) => {
   const page = await open(t);
   await sees(page, "#endpoints", /FollowingSendsUrgent checksChecksPollsSweeps.*none known/);
@@ -285,6 +316,7 @@ test("it shows dead nodes, a lost quorum and an unreachable API, and recovers", 
   await sees(page, "#problems", /store-1: store down.*Start it.*shard 0 stops if it loses another/);
   await dev.kill("store-2");
   await sees(page, "#problems", /no leader.*Start all of its stores.*kestrel restore.*Lanes are stale/);
+  assert(await page.locator("#suspending").isHidden());
 
   await dev.kill("executor-1");
   await sees(page, "#stale", /Stale since .* unreachable/);
