@@ -59,6 +59,8 @@ type Due struct {
 	MinBlock uint64
 	// Urgent means that a trade waits for it, so it goes before old logs and the slow round.
 	Urgent bool
+	// Traded means that a run has just been mined. That is news as a log is, and need not hold up the runs that are yet to be signed.
+	Traded bool
 }
 
 // Resolved is a follower's report on one watch. The leader takes those of an epoch in order, and keeps out of the log what changes nothing.

@@ -3542,8 +3542,8 @@ func (z *Delivery) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Due) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Subject.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Subject")
@@ -3551,6 +3551,7 @@ func (z *Due) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.MinBlock)
 	o = msgp.AppendBool(o, z.Urgent)
+	o = msgp.AppendBool(o, z.Traded)
 	return
 }
 
@@ -3587,6 +3588,14 @@ func (z *Due) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Traded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Traded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -3601,7 +3610,7 @@ func (z *Due) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Due) Msgsize() (s int) {
-	s = 1 + z.Subject.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Subject.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -20712,15 +20721,11 @@ func (z *Watched) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Next)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Due)))
 	for za0001 := range z.Due {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = z.Due[za0001].Subject.MarshalMsg(o)
+		o, err = z.Due[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Due", za0001, "Subject")
+			err = msgp.WrapError(err, "Due", za0001)
 			return
 		}
-		o = msgp.AppendUint64(o, z.Due[za0001].MinBlock)
-		o = msgp.AppendBool(o, z.Due[za0001].Urgent)
 	}
 	return
 }
@@ -20785,44 +20790,10 @@ func (z *Watched) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Due = make([]Due, zb0002)
 		}
 		for za0001 := range z.Due {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Due[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Due", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Due[za0001].Subject.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Due", za0001, "Subject")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Due[za0001].MinBlock, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Due", za0001, "MinBlock")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Due[za0001].Urgent, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Due", za0001, "Urgent")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -20850,7 +20821,7 @@ func (z *Watched) Msgsize() (s int) {
 	}
 	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Due {
-		s += 1 + z.Due[za0001].Subject.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+		s += z.Due[za0001].Msgsize()
 	}
 	return
 }

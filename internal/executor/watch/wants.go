@@ -14,7 +14,7 @@ type class uint8
 const (
 	// urgent subjects hold up a trade.
 	urgent class = iota
-	// live ones have a recent log.
+	// live ones have a recent log, or have just traded.
 	live
 	// background ones have a final log, or their turn in the slow round.
 	background

@@ -152,6 +152,8 @@ func (w *Watcher) Tell(m *wire.Watching) {
 			asked := want{subject: due.Subject, class: background, minBlock: due.MinBlock, by: []*endpoint.Endpoint{nil}}
 			if due.Urgent {
 				asked.class = urgent
+			} else if due.Traded {
+				asked.class = live
 			}
 			x.wants.add(asked)
 		}

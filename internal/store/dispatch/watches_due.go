@@ -77,10 +77,10 @@ func newAgenda(now time.Duration) agenda {
 // ask lists a subject, unless as much has been asked already.
 func (w *watchState) ask(due wire.Due) {
 	if was := w.asked[due.Subject]; was != nil {
-		if was.MinBlock >= due.MinBlock && (was.Urgent || !due.Urgent) {
+		if was.MinBlock >= due.MinBlock && (was.Urgent || !due.Urgent && (was.Traded || !due.Traded)) {
 			return
 		}
-		due.MinBlock, due.Urgent = max(due.MinBlock, was.MinBlock), due.Urgent || was.Urgent
+		due.MinBlock, due.Urgent, due.Traded = max(due.MinBlock, was.MinBlock), due.Urgent || was.Urgent, due.Traded || was.Traded
 		if was.toldAt == 0 {
 			was.Due = due
 			return
@@ -111,7 +111,8 @@ func (w *watchState) askAgain(now time.Duration) {
 	for ; len(w.told) > 0 && now-w.told[0].toldAt > askPatience; w.told = w.told[1:] {
 		if was := w.told[0]; w.asked[was.Subject] == was {
 			delete(w.asked, was.Subject)
-			w.ask(wire.Due{Subject: was.Subject, MinBlock: min(was.MinBlock, w.chain.state.Cursor.Number), Urgent: was.Urgent})
+			was.MinBlock = min(was.MinBlock, w.chain.state.Cursor.Number)
+			w.ask(was.Due)
 		}
 	}
 }
@@ -245,7 +246,7 @@ func (l *Leader) runMoved(change ledger.Change) {
 		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: o.State == order.Failed})
 	case o.State == order.Included:
 		if mined := o.Inclusion.Block; w.lastHeard(s).at != mined { // Its own log may have come first.
-			w.ask(wire.Due{Subject: s, MinBlock: mined.Number, Urgent: true})
+			w.ask(wire.Due{Subject: s, MinBlock: mined.Number, Traded: true})
 		}
 	case wasSigned && (o.State != order.Sent || old.State == order.Included):
 		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: true})
