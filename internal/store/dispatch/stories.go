@@ -149,6 +149,9 @@ func (l *Leader) withTimesheet(timesheets []ledger.Waited, id order.ID) []ledger
 
 // holdupsOfWrite goes with a journal write.
 func (l *Leader) holdupsOfWrite(write *wire.Journal) *ledger.Holdups {
+	if l.lanes[write.Lane].queue.MetNothing(write) {
+		return nil
+	}
 	var timesheets []ledger.Waited
 	for i := range write.Txs {
 		switch tx := &write.Txs[i].Tx; {

@@ -40,11 +40,15 @@ type lastChapter struct {
 
 // storyAfter returns the story of an order's new version.
 func (l *Ledger) storyAfter(old, fresh *order.Order) *order.Story {
-	t, was, is := &l.telling, old.WaitsFor(), fresh.WaitsFor()
+	t := &l.telling
+	if t.explained != nil {
+		return t.explained
+	} else if old.Inclusion != nil && old.Inclusion == fresh.Inclusion {
+		return old.Story
+	}
+	was, is := old.WaitsFor(), fresh.WaitsFor()
 	moved := fresh.Inclusion != nil && (old.Inclusion == nil || old.Inclusion.Block != fresh.Inclusion.Block)
 	switch {
-	case t.explained != nil:
-		return t.explained
 	case old.Spec != fresh.Spec && fresh.State <= order.Queued && len(fresh.Tries) == 0 && startsAnew(old.Spec, fresh.Spec):
 		return nil
 	case !moved && (was == is || is == 0 && old.Inclusion != nil && fresh.Inclusion != nil):

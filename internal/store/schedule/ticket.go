@@ -16,6 +16,8 @@ type Ticket struct {
 	chain *Chain
 	tag   *tag
 	state state
+	// timesheet is read with each change of that.
+	timesheet timesheet
 	// guard, unless zero, is the one through which it goes. book is set once it has had one.
 	guard common.Address
 	book  *book
@@ -109,8 +111,7 @@ type Ticket struct {
 	// number, unless zero, is the place on standby that its retry got when it first found no lane.
 	number float64
 	// blame is why it has last waited for its source.
-	blame     string
-	timesheet timesheet
+	blame string
 }
 
 // state says where a ticket is.
@@ -229,7 +230,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		c.quarantine.count--
 	default:
 	}
-	t.timesheet.in = t.timeline()
+	t.timesheet.follow(&c.timelines[t.priority()])
 	switch t.state = next; next {
 	case inHand:
 		t.timesheet.fault = 0
@@ -259,7 +260,6 @@ func (s *Scheduler) move(t *Ticket, next state) {
 func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.move(t, asleep)
 	t.nap = n
-	t.timesheet.in = t.timeline()
 	s.asleep.Set(t)
 	t.noteSilent()
 	t.chain.sleeping[n.reason]++
@@ -272,6 +272,7 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 		t.chain.forPrice.Set(t)
 	}
 	if n.lane != nil {
+		t.timesheet.follow(&n.lane.timeline)
 		n.lane.tied.Set(t)
 	}
 	s.reseat(t)

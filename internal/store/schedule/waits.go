@@ -57,8 +57,9 @@ func (s *period) then(cause order.Cause, now time.Duration) *period {
 // timesheet is what a ticket has waited for, up to since.
 type timesheet struct {
 	since time.Duration
-	// in is where its timeline stood then.
-	in *period
+	// timeline is its line's or its lane's, and in is where that stood then.
+	timeline **period
+	in       *period
 	// waits leaves out checking and signing, and is nil while there was nothing else.
 	waits *order.Tally
 	// fault is what its last check found, or zero. failedChecks leaves out one that is ruled on.
@@ -124,12 +125,7 @@ func (ln *Lane) isFull() bool { return ln.state.Unmined() >= ln.chain.laneWindow
 // HasStalled reports whether blocks have stopped taking a lane's slots, and have not just missed them.
 func (ln *Lane) HasStalled() bool { return ln.Health == wire.Stuck && !ln.Moves() }
 
-func (t *Ticket) timeline() *period {
-	if t.nap.lane != nil {
-		return t.nap.lane.timeline
-	}
-	return t.chain.timelines[t.priority()]
-}
+func (a *timesheet) follow(timeline **period) { a.timeline, a.in = timeline, *timeline }
 
 var napCauses = map[wire.Obstacle]order.Cause{
 	wire.ForRoom: order.ByRoom, wire.ForFees: order.ByFees, wire.ForPolicy: order.ByPolicy, wire.ForSibling: order.BySibling,
@@ -139,6 +135,8 @@ var napCauses = map[wire.Obstacle]order.Cause{
 // ownCause returns what a ticket waits for, or zero if its timeline says.
 func (t *Ticket) ownCause() order.Cause {
 	switch {
+	case t.state == inHand, t.state == ruled, t.state == gone:
+		return cmp.Or(t.timesheet.fault, order.BySigning)
 	case t.state == ready, t.state == passedOver, t.nap.lane != nil:
 		return 0
 	case t.forLane:
@@ -147,19 +145,17 @@ func (t *Ticket) ownCause() order.Cause {
 		return order.BySibling
 	case t.state == quarantined:
 		return order.ByNoVerdict
-	case t.state == asleep:
-		return cmp.Or(t.nap.cause, napCauses[t.nap.reason], t.timesheet.fault, order.BySigning)
 	}
-	return cmp.Or(t.timesheet.fault, order.BySigning)
+	return cmp.Or(t.nap.cause, napCauses[t.nap.reason], t.timesheet.fault, order.BySigning)
 }
 
 // settle brings a ticket's timesheet up to now. It must come before any change of its state.
 func (t *Ticket) settle(now time.Duration) {
-	a, in := &t.timesheet, t.timeline()
+	a := &t.timesheet
 	if now <= a.since {
 		return
 	}
-	own := t.ownCause()
+	own, in := t.ownCause(), *a.timeline
 	if in == a.in {
 		a.add(blend(own, in.current()), now-a.since)
 	} else {
@@ -226,6 +222,15 @@ func (s *Scheduler) Timesheet(id order.ID, now Clock) (_ ledger.Waited, notable 
 	t.settle(now.Monotonic)
 	waited := t.timesheet.waited(id)
 	return waited, waited.Waits != "" || waited.FailedChecks != 0
+}
+
+// MetNothing reports whether a write is surely of orders that have only been checked and signed. It spares a lookup of each.
+func (ln *Lane) MetNothing(write *wire.Journal) bool {
+	b := ln.batch
+	return b != nil && len(ln.aside) == 0 && write.Stamp.Monotonic == b.handedAt && !slices.ContainsFunc(b.tickets, func(t *Ticket) bool {
+		a := &t.timesheet
+		return a.waits != nil || a.failedChecks != 0 || a.in != *a.timeline || blend(order.BySigning, a.in.current()) != order.BySigning
+	})
 }
 
 func (a *timesheet) waited(id order.ID) ledger.Waited {
