@@ -25,8 +25,8 @@ type guarding struct {
 	trouble           string
 	// layout is First or Second. It is a guess until the guard's code has been read.
 	layout guards.Layout
-	// usualUse and usualAlone are a little more than the members of the last carrier took on average, there and alone.
-	usualUse, usualAlone uint64
+	// usualUse is a little more than the members of the last carrier took on average.
+	usualUse uint64
 	// refusesRefund means that the key has been seen to, and not seen to take one since.
 	refusesRefund bool
 	// read, unless zero, is the ID of the read that is out. The next begins at readAt.
@@ -96,12 +96,11 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 
 // noteUses takes the members of a carrier that is to be signed.
 func (g *guarding) noteUses(members []check.Passage) {
-	var together, alone uint64
+	var sum uint64
 	for i := range members {
-		together, alone = together+members[i].Uses, alone+max(members[i].Uses, members[i].UsesAlone)
+		sum += members[i].Uses
 	}
-	usual := func(sum uint64) uint64 { return (sum + sum/16) / uint64(len(members)) }
-	g.usualUse, g.usualAlone = usual(together), usual(alone)
+	g.usualUse = (sum + sum/4) / uint64(len(members))
 }
 
 // settled reports whether enough endpoints have given an answer.
