@@ -144,8 +144,11 @@ type Query struct {
 	Carrier bool
 	// NeedsCap, unless zero, is the least cap on a simulation's gas with which an endpoint may answer for a Carrier. The query goes from a keeper to the guard.
 	NeedsCap uint64
-	// Joins means that a Carrier is a further run of the one before it, so that an endpoint has the gas to make both in one call.
-	Joins bool
+	// Joins means that a Carrier is a further run of the one before it, and may share its call. Likely is a guess at the gas that it uses.
+	Joins  bool
+	Likely uint64
+	// Funds, unless nil, is what a Carrier's sender is known to hold.
+	Funds *uint256.Int
 }
 
 // WindowWords is how many 32-byte words of a call's result are kept.

@@ -7,22 +7,29 @@ import {Guard} from "./Guard.sol";
 /// state, cold. It is never deployed: that call installs it by state override, and lists it as a keeper.
 ///
 ///     calldata  guard(20), then any number of runs
-///     run       gas(4) size(3) carrier
-///     reply     for each run: whole(1) size(3) records
+///     run       gas(4) value(16) size(3) carrier
+///     reply     the gas that it began with(4), and for each run: whole(1) size(3) records
 ///
-/// `whole` is 1 if the run had all its gas. A run that reverts has no records.
+/// `whole` is 1 if the run had all its gas. A run that reverts has no records. The reply ends early if the gas does.
 contract Frames {
     /// Covers the CALL itself.
-    uint256 private constant CALL_MARGIN = 10_000;
+    uint256 private constant CALL_MARGIN = 20_000;
+    /// No run begins with less. What two calls keep back of it is enough to reply.
+    uint256 private constant LEAST_GAS = 1_000_000;
 
-    fallback() external {
+    /// Takes the guard's refunds.
+    receive() external payable {}
+
+    fallback() external payable {
+        uint256 given = gasleft();
         address guard = address(bytes20(msg.data));
         if (msg.sender == address(this)) runAndRevert(guard);
         require(Guard(payable(guard)).isKeeper(msg.sender));
         assembly {
-            let end := 0
-            for { let at := 20 } lt(at, calldatasize()) {} {
-                let size := add(7, shr(232, calldataload(add(at, 4))))
+            mstore(0, shl(224, given))
+            let end := 4
+            for { let at := 20 } and(lt(at, calldatasize()), gt(gas(), LEAST_GAS)) {} {
+                let size := add(23, shr(232, calldataload(add(at, 20))))
                 calldatacopy(end, 0, 20)
                 calldatacopy(add(end, 20), at, size)
                 pop(call(gas(), address(), 0, end, add(20, size), 0, 0))
@@ -39,10 +46,10 @@ contract Frames {
     function runAndRevert(address guard) private {
         assembly {
             let limit := shr(224, calldataload(20))
-            let inputSize := sub(calldatasize(), 27)
-            calldatacopy(0, 27, inputSize)
+            let inputSize := sub(calldatasize(), 43)
+            calldatacopy(0, 43, inputSize)
             let whole := gt(gas(), add(add(limit, div(limit, 63)), CALL_MARGIN))
-            let ok := call(limit, guard, 0, 0, inputSize, 0, 0)
+            let ok := call(limit, guard, shr(128, calldataload(24)), 0, inputSize, 0, 0)
             let size := mul(ok, returndatasize())
             mstore(0, or(shl(248, whole), shl(224, size)))
             returndatacopy(4, 0, size)

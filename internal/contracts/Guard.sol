@@ -32,8 +32,6 @@ contract Guard is Calls {
     /// A ticket is one bit. Its last byte is its place in a word.
     mapping(uint256 => uint256) private usedTickets;
     bool private transient busy;
-    /// Unless zero, the most gas that the call in `callOrUndo` may use and stand.
-    uint256 private transient mostUse;
 
     event KeeperSet(address indexed keeper, bool listed);
     event OwnerSet(address indexed owner);
@@ -217,11 +215,8 @@ contract Guard is Calls {
             uint256 callAt = pastShort(at);
             bool hasPostconditions = past(callAt) < end;
             uint256 raise = (number(member + USES, 4) & 1) * run.raise;
-            // One that is far dearer behind others may have met their work. It is undone, and goes again at the head of a carrier.
-            bool watched = number(member + USES, 4) & 1 == 1 && member != pastSection(pastSection(SHARED));
-            if (watched || hasPostconditions) mostUse = watched ? number(member + USES, 4) + 200_000 : 0;
             run.given = number(callAt + 20, 4) + raise;
-            (outcome, index) = watched || hasPostconditions ? inOwnFrame(at, end, raise) : (act(callAt, value, raise, reserve()), 0);
+            (outcome, index) = hasPostconditions ? inOwnFrame(at, end, raise) : (act(callAt, value, raise, reserve()), 0);
             if (outcome == Outcome.Succeeded) run.unspent -= value;
         }
     }
@@ -281,9 +276,7 @@ contract Guard is Calls {
         if (msg.sender != address(this)) revert NotAllowed();
         uint256 verdict = open(0, 32 - RECORD_HEAD);
         uint256 at = pastSection(SHARED);
-        uint256 gasBefore = gasleft();
         Outcome outcome = act(pastShort(at), short(at), number(RAISE, 4), 0);
-        if (mostUse != 0 && gasBefore > gasleft() + mostUse) outcome = Outcome.NotReached;
         uint256 index;
         if (outcome == Outcome.Succeeded) {
             for (at = past(pastShort(at)); ; (index, at) = (index + 1, pastShort(at + BOUND))) {

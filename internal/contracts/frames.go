@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/crypto"
+	"github.com/holiman/uint256"
 )
 
 //go:embed frames.hex
@@ -20,9 +21,10 @@ func KeeperSlot(keeper common.Address) common.Hash {
 	return crypto.Keccak256Hash(common.LeftPadBytes(keeper[:], wordSize), common.LeftPadBytes([]byte{keepers}, wordSize))
 }
 
-// Frame is one simulation of a carrier without value. Gas is what the guard gets.
+// Frame is one simulation of a carrier. Gas is what the guard gets.
 type Frame struct {
 	Gas     uint64
+	Value   uint256.Int
 	Carrier []byte
 }
 
@@ -37,20 +39,20 @@ func EncodeFrames(guard common.Address, frames []Frame) ([]byte, error) {
 	p := packer{data: guard.Bytes()}
 	for _, frame := range frames {
 		p.number("a frame's gas", frame.Gas, 4)
+		p.value(&frame.Value)
 		p.section(func() { p.data = append(p.data, frame.Carrier...) })
 	}
 	return p.data, p.err
 }
 
-// DecodeFrames reads the reply for so many frames.
-func DecodeFrames(reply []byte, count int) ([]Framed, error) {
-	u, ends := unpacker{rest: reply, short: new(bool)}, make([]Framed, count)
-	for i := range ends {
-		ends[i].HadItsGas = u.number(1) == 1
-		ends[i].Records = u.section().rest
+// DecodeFrames reads a reply. It has the gas that the node gave the call, and the ends of as many frames as that sufficed to begin.
+func DecodeFrames(reply []byte) (gas uint64, ends []Framed, _ error) {
+	u := unpacker{rest: reply, short: new(bool)}
+	for gas = u.number(4); u.more(); {
+		ends = append(ends, Framed{HadItsGas: u.number(1) == 1, Records: u.section().rest})
 	}
-	if *u.short || len(u.rest) > 0 {
-		return nil, ErrMalformed
+	if *u.short {
+		return 0, nil, ErrMalformed
 	}
-	return ends, nil
+	return gas, ends, nil
 }

@@ -31,7 +31,7 @@ func (m *Member) Headroom(carrierSize uint64) uint64 {
 	for i := range m.Postconditions {
 		most = max(most, m.Postconditions[i].Headroom())
 	}
-	if len(m.Postconditions) > 0 || m.Raisable {
+	if len(m.Postconditions) > 0 {
 		most += most/63 + 2*callMargin + gasPerByte*carrierSize
 	}
 	for i := range m.Conditions {

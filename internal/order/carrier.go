@@ -110,7 +110,7 @@ func (s *Spec) Meaning(outcome contracts.Outcome, condition int) contracts.Outco
 
 // Carrier returns what the guard is sent in a slot. specs are the members', in their order.
 func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contracts.Carrier, error) {
-	carrier := &contracts.Carrier{Layout: m.Layout, Raise: m.Raise, Reserve: m.Reserve, Members: make([]contracts.Member, len(m.Members))}
+	carrier := &contracts.Carrier{Layout: m.Layout, Reserve: m.Reserve, Members: make([]contracts.Member, len(m.Members))}
 	for i, spec := range specs {
 		needs, err := m.addUpdates(carrier, spec)
 		if err = cmp.Or(spec.Carriable(m.Guard), err); err != nil {
@@ -122,7 +122,7 @@ func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contr
 			Ticket: contracts.Ticket(tickets.Own), Set: contracts.Ticket(tickets.Set), Prerequisite: contracts.Ticket(tickets.Prerequisite),
 			Until: m.Until, Needs: needs,
 			Call:  contracts.Call{To: spec.Call.To, Gas: m.Members[i].Gas, Data: spec.Call.Data, Tail: appended},
-			Value: spec.Call.Value, Uses: m.Members[i].Uses, Raisable: m.Members[i].Raisable,
+			Value: spec.Call.Value,
 		}
 		if deadline := cmp.Or(spec.ExpiresAt, m.Members[i].Deadline); deadline != 0 {
 			member.Until = min(m.Until, uint64(max(deadline.Std().Unix(), 0)))

@@ -57,9 +57,7 @@ func (m *Manifest) addUpdates(carrier *contracts.Carrier, spec *Spec) (needs uin
 		case supply == nil || len(supply.Data) == 0 || len(supply.Data) > MaxAppended:
 			return 0, fmt.Errorf("its carrier has no bytes of source %q for %q", feed.Source, feed.ID)
 		case supply.Update != nil:
-			update := supply.Update.With(supply.Data)
-			update.Uses = supply.Uses
-			needs |= carrier.Need(update)
+			needs |= carrier.Need(supply.Update.With(supply.Data))
 		}
 	}
 	if err := spec.LostUpdate(func(feed Feed) bool { return m.Supply(&feed).Update != nil }); err != nil {

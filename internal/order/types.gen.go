@@ -3129,8 +3129,8 @@ func (z *LastCheck) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = (*packedAddress)(&z.Guard).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Guard")
@@ -3161,7 +3161,6 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendUint8(o, uint8(z.Layout))
-	o = msgp.AppendUint64(o, z.Raise)
 	o = msgp.AppendUint32(o, z.EnforcedGas)
 	o = msgp.AppendBytes(o, z.EnforcedReading)
 	return
@@ -3270,14 +3269,6 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Raise, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Raise")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		z.EnforcedGas, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "EnforcedGas")
@@ -3316,7 +3307,7 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0002 := range z.Supplies {
 		s += z.Supplies[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint64Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.EnforcedReading)
+	s += msgp.Uint8Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.EnforcedReading)
 	return
 }
 
@@ -3453,17 +3444,16 @@ func (z *Member) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Overhead == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
+		// array header, size 2
+		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Overhead.Gas)
 		o, err = (*packedAmount)(&z.Overhead.Fee).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Overhead", "Fee")
 			return
 		}
-		o = msgp.AppendUint64(o, z.Overhead.Raise)
 	}
-	o = msgp.AppendBool(o, z.Raisable)
+	o = msgp.AppendUint64(o, z.Raise)
 	return
 }
 
@@ -3605,14 +3595,6 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0004--; zb0004 == 0 {
 					break
 				}
-				z.Overhead.Raise, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Overhead", "Raise")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
 				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -3625,9 +3607,9 @@ func (z *Member) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Raisable, bts, err = msgp.ReadBoolBytes(bts)
+		z.Raise, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Raisable")
+			err = msgp.WrapError(err, "Raise")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -3651,9 +3633,9 @@ func (z *Member) Msgsize() (s int) {
 	if z.Overhead == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize() + msgp.Uint64Size
+		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.Uint64Size
 	return
 }
 
@@ -4747,15 +4729,14 @@ func (z Outcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Overhead) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Gas)
 	o, err = (*packedAmount)(&z.Fee).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Fee")
 		return
 	}
-	o = msgp.AppendUint64(o, z.Raise)
 	return
 }
 
@@ -4784,14 +4765,6 @@ func (z *Overhead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Raise, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Raise")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4806,7 +4779,7 @@ func (z *Overhead) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Overhead) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + (*packedAmount)(&z.Fee).Msgsize()
 	return
 }
 
@@ -5288,15 +5261,14 @@ func (z *Seat) MarshalMsg(b []byte) (o []byte, err error) {
 	if z.Overhead == nil {
 		o = msgp.AppendNil(o)
 	} else {
-		// array header, size 3
-		o = append(o, 0x93)
+		// array header, size 2
+		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Overhead.Gas)
 		o, err = (*packedAmount)(&z.Overhead.Fee).MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Overhead", "Fee")
 			return
 		}
-		o = msgp.AppendUint64(o, z.Overhead.Raise)
 	}
 	return
 }
@@ -5474,14 +5446,6 @@ func (z *Seat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0004--; zb0004 == 0 {
 					break
 				}
-				z.Overhead.Raise, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Overhead", "Raise")
-					return
-				}
-				if zb0004--; zb0004 == 0 {
-					break
-				}
 				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -5518,7 +5482,7 @@ func (z *Seat) Msgsize() (s int) {
 	if z.Overhead == nil {
 		s += msgp.NilSize
 	} else {
-		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize() + msgp.Uint64Size
+		s += 1 + msgp.Uint64Size + (*packedAmount)(&z.Overhead.Fee).Msgsize()
 	}
 	return
 }
@@ -6211,8 +6175,8 @@ func (z State) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Supply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Feed.Source)
@@ -6227,7 +6191,6 @@ func (z *Supply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint64(o, z.Uses)
 	return
 }
 
@@ -6301,14 +6264,6 @@ func (z *Supply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Uses, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Uses")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -6329,7 +6284,6 @@ func (z *Supply) Msgsize() (s int) {
 	} else {
 		s += z.Update.Msgsize()
 	}
-	s += msgp.Uint64Size
 	return
 }
 

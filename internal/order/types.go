@@ -341,9 +341,8 @@ type Manifest struct {
 	MaxFee uint256.Int
 	// Supplies has each feed that a member names. The ledger does not keep them, since the calldata has them.
 	Supplies []Supply
-	// Layout and Raise are those of the contracts.Carrier. Both are zero before version 8.
+	// Layout is that of the contracts.Carrier. It is zero before version 8.
 	Layout contracts.Layout
-	Raise  uint64
 	// EnforcedGas is the allowance of each enforced condition that states none. The ledger keeps only EnforcedReading, which it makes
 	// by ReadingData, for the checks before fee bumps.
 	EnforcedGas     uint32
@@ -356,8 +355,6 @@ type Supply struct {
 	Data []byte
 	// Update, unless nil, must succeed before any member that names the feed.
 	Update *Update
-	// Uses is the gas that the update took in its simulation. Only the second guard is told.
-	Uses uint64
 }
 
 // Update is the call that verifies a source's bytes, which are appended to its data. It may store their price.
@@ -373,7 +370,7 @@ type Member struct {
 	// Revision and Turn are as they were when the order was checked.
 	Revision, Turn uint64
 	Tickets        Tickets
-	// Gas is the limit of its call. Uses is all the gas that the member took in its simulation. Only the second guard is told.
+	// Gas is the limit of its call. Uses is all the gas that the member took in its simulation.
 	Gas, Uses uint64
 	// Key is the order's, for those who read a journal. The ledger fills it in, and the rest.
 	Key string
@@ -385,8 +382,8 @@ type Member struct {
 	Price uint64
 	// Overhead is nil unless its order counts one. It is not in the calldata either.
 	Overhead *Overhead
-	// Raisable lets the second guard add to Gas what the members ahead have spared. No stated gas_limit is.
-	Raisable bool
+	// Raise is the part of Gas that was added after its trial, for work that others may leave to it. It is zero before version 8.
+	Raise uint64
 }
 
 // Seat is a try's place in a carrier.
@@ -422,8 +419,6 @@ type Seat struct {
 type Overhead struct {
 	Gas uint64
 	Fee uint256.Int
-	// Raise is a part of Gas that only company can cost: the most that the guard may add to the member's limit.
-	Raise uint64
 }
 
 // Record is what a guard logged of one member.

@@ -32,6 +32,8 @@ type Budget struct {
 	Calls Size
 	// Surplus is how far past a block's gas it lets a carrier's simulation ask.
 	Surplus Size
+	// Frames is the gas, in millions, of a call that several of a carrier's runs share.
+	Frames Size
 }
 
 // Rest returns for how long the endpoint must be sent nothing.

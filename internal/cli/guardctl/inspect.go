@@ -100,8 +100,7 @@ func (in *Inspection) Outdated() string {
 	if !in.isGuard || in.Layout == contracts.Second {
 		return ""
 	}
-	return "it is the first guard, with which each batched order without gas_limit costs a further simulation on every endpoint. " +
-		"With the second, which needs version 8, a carrier takes two whatever it holds; see docs/guard.md#replace-the-guard"
+	return "it is the first guard. The second, which needs version 8, takes a little less gas; see docs/guard.md#replace-the-guard"
 }
 
 // RequireCode fails unless some endpoint shows code at an address. A call to any other succeeds, and does nothing. No error repeats a URL.

@@ -26,7 +26,7 @@ type CarrierCheck struct {
 	moved  []*movedCheck
 	// ample is limited if every member gives its limit.
 	limited, ample *simulation
-	// alone has, by their places, where members that give no limit run with nobody ahead. Those that trust the raise do not.
+	// alone has, by their places, where members that give no limit run with nobody ahead.
 	alone    map[int]seat
 	squeezes []squeeze
 }
@@ -37,9 +37,8 @@ type Passage struct {
 	Result Result
 	// Uses is the gas that it took, and before what all those ahead of it did.
 	Uses, before uint64
-	// Raise is the most that the guard may add to its limit, and zero unless it is raisable.
-	Raise    uint64
-	raisable bool
+	// UsesAlone is what it took with nobody ahead, with its updates, or zero if it gives its limit. raise is what that has added to Result.Gas.
+	UsesAlone, raise uint64
 	// updateGas is what the update of each of its feeds used.
 	updateGas map[order.Feed]uint64
 	// trace is what it may have left for those behind it.
@@ -66,22 +65,38 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 			run = c.ample
 		}
 		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
-		c.checks[i].view = p.runView(terms, signer, r)
-		c.moved = append(c.moved, p.moved(r.Spec, signer))
-		if r.Spec.GasLimit != 0 || i > 0 && terms.trustsRaise(r, i) {
-			continue
-		}
-		if i > 0 {
-			run = p.simulate(terms, signer, riders[i:i+1], true)
-		}
-		c.alone[i] = seat{run, 0}
 	}
 	p.readEnforced(terms, signer, riders, c.checks)
+	for i, r := range riders {
+		switch {
+		case r.Spec.GasLimit != 0:
+		case i == 0:
+			c.alone[i] = seat{c.ample, 0}
+		default:
+			c.alone[i] = seat{p.simulate(terms, signer, riders[i:i+1], true), 0}
+		}
+	}
 	if len(riders) == 1 {
 		c.squeezes = p.squeezes(terms, signer, riders[0])
 	}
-	p.joinRuns(terms, c.limited.query)
+	c.join(p.Queries)
+	for i, r := range riders {
+		c.checks[i].view = p.runView(terms, signer, r)
+		c.moved = append(c.moved, p.moved(r.Spec, signer))
+	}
 	return c
+}
+
+// join lets the carrier's runs, which end the queries, share a call. That has more gas than a transaction may, so it cannot where the
+// excess would pay for storage. With a value the runs of the trial go apart, since they also show whether the keeper takes a refund.
+func (c *CarrierCheck) join(queries []chain.Query) {
+	first := c.limited.query
+	if !queries[first].Call.Value.IsZero() {
+		first = c.ample.query + 1
+	}
+	for i := first + 1; i < len(queries); i++ {
+		queries[i].Joins = !c.terms.hasReservoir()
+	}
 }
 
 func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
@@ -121,7 +136,7 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 
 // addRun adds the query of a simulation whose carrier is complete.
 func (p *Plan) addRun(s *simulation, terms *Carriage, signer common.Address, gas uint64) {
-	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: gas, NeedsCap: terms.NeedsCap}
+	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: gas, NeedsCap: terms.NeedsCap, Likely: terms.likelyGas(s), Funds: terms.Funds}
 	data, _ := s.carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
 	query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data})
 	if !query.Call.Value.IsZero() { // A member that fails on chain leads to a refund. With one wei to spare, a keeper that would refuse it does so here.
@@ -151,7 +166,6 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		p.Unreached, p.Shared = p.Unreached || unreached, p.Shared || unanswered
 		before += p.Uses
 	}
-	c.terms.boundRaises(passages)
 	for i := range passages {
 		p := &passages[i]
 		if p.Result.Passed && !p.Unreached && p.Spec.GasLimit == 0 {
@@ -164,35 +178,32 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	return passages
 }
 
+// ManifestOf returns that of a carrier whose members have passed together, without prices and new tickets, and their specs.
+func (c *Carriage) ManifestOf(members []Passage) (manifest order.Manifest, specs []*order.Spec) {
+	manifest, specs = c.Manifest, make([]*order.Spec, len(members))
+	manifest.Members = make([]order.Member, len(members))
+	for i := range members {
+		m := &members[i]
+		specs[i], manifest.Members[i] = m.Spec, m.Member(m.Result.Gas, m.Uses)
+		manifest.Members[i].Raise = m.raise
+	}
+	manifest.Supplies = manifest.SuppliesOf(specs...)
+	return manifest, specs
+}
+
 // size chooses a member's gas limit, by the same trial as a plain call's.
 func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
-	estimate, updatesAlone := p.Uses, uint64(0)
-	at, ranAlone := c.alone[place]
-	if ranAlone {
-		alone := at.asRun(&answers[at.query])
-		if alone.Status != chain.Answered || alone.Short {
-			p.Result = unknown("too few RPC endpoints have tried its gas limit: %s", alone.Detail)
-			return
-		}
-		if at.unreached(&answers[at.query]) {
-			p.Result = Unfit(&answers[at.query], tooLittleGas)
-			return
-		}
-		estimate = max(estimate, alone.Runs[0].GasUsed)
-		for _, gas := range at.updateGas(&answers[at.query]) {
-			updatesAlone += gas
-		}
+	if alone := c.alone[place]; !p.measureAlone(alone, &answers[alone.query]) {
+		return
 	}
-	if !c.terms.roomy(p, p.member.Call.Gas) {
-		p.forgoRaise()
-	}
-	if !p.raisable && c.terms.Manifest.Layout == contracts.Second { // Its updates may leave it their work too.
-		estimate += updatesAlone
+	estimate := p.Uses
+	if !c.terms.raises() {
+		estimate = max(estimate, p.UsesAlone)
 	}
 	// A limit of its own was chosen to save gas, and stays.
-	roomy := p.Spec.MaxFee.IsZero() || !p.OwnGas && p.member.Call.Gas >= c.terms.Modest() && c.terms.roomy(p, p.member.Call.Gas)
+	roomy := p.Spec.MaxFee.IsZero() || !p.OwnGas && p.member.Call.Gas >= c.terms.Modest() && c.terms.roomy(p, p.raised(&sizing, p.member.Call.Gas))
 	if roomy {
 		estimate = max(estimate, c.terms.Modest()/maxSlack)
 	}
@@ -205,10 +216,10 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	}
 	trial.Own = p.OwnGas || runs[0].Runs[0] != runs[1].Runs[0] // If a generous limit is too little, no lower one is worth a try.
 	limit, sign := sizing.Limit(trial)
-	if limit+p.Raise > p.most {
-		p.forgoRaise()
+	if sign && c.terms.raises() {
+		p.raise = p.raised(&sizing, limit) - limit
 	}
-	p.Result.Gas, p.member.Call.Gas, p.Untried = limit, limit, !sign || !p.raisable && !ranAlone
+	p.Result.Gas, p.member.Call.Gas, p.Untried = limit+p.raise, limit+p.raise, !sign
 }
 
 // CrossCheckAlone is CrossCheck for a guarded order. It rides alone, so that no other member can be the cause. Its call comes

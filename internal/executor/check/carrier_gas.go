@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -21,6 +22,8 @@ const (
 	generousGas, generousPart = 1_000_000, 8
 	// A carrier's limit allows its members one part in growthPart more than they used.
 	growthPart = 32
+	// A member's enforced conditions are guessed to take one part in readingPart of its gas.
+	readingPart = 4
 	// dearestByte is the most gas that a byte of calldata takes.
 	dearestByte = params.TxCostFloorPerToken7976 * params.TxTokenPerNonZeroByte
 )
@@ -32,16 +35,17 @@ type Carriage struct {
 	Manifest order.Manifest
 	// Cap is the most gas that a carrier may have in a check, and ByteGas what a rollup takes of that for each byte.
 	Cap, ByteGas uint64
-	// NeedsCap is as in a chain.Query.
+	// NeedsCap and Funds are as in a chain.Query.
 	NeedsCap uint64
+	Funds    *uint256.Int
 	// Bytes is the most that a carrier's members may have.
 	Bytes int
 	// Signable is as much of Cap as max_gas allows.
 	Signable uint64
 	// Update is policy.Rules.UpdateWith.
 	Update func(feed order.Feed, usualGas uint64) *order.Update
-	// UsualUse is a guess at what a member takes.
-	UsualUse uint64
+	// UsualUse and UsualAlone are guesses at a member's Uses and UsesAlone.
+	UsualUse, UsualAlone uint64
 	// AmplyPaid reports whether a member's max_fee covers its gas and its overhead at any price that its carrier is likely to offer.
 	AmplyPaid func(*Passage) bool
 }
@@ -114,10 +118,18 @@ func (r *Rider) furtherViews() uint64 {
 // firstLimit returns the limit to try for an order that gives none.
 func (c *Carriage) firstLimit(r *Rider) uint64 {
 	generous := max(r.Gas, c.Modest())
-	if r.OwnGas || r.Gas != 0 && !c.likelyRoomy(r, generous, 0) {
+	if r.OwnGas || r.Gas != 0 && !c.roomy(&Passage{Rider: r, Uses: c.UsualUse}, generous+r.updateLimits()) {
 		return r.Gas
 	}
 	return generous
+}
+
+// likelyGas returns a guess at what a simulation uses. Its first member meets cold storage, and makes the updates.
+func (c *Carriage) likelyGas(s *simulation) uint64 {
+	if s.isReading || len(s.riders) == 0 {
+		return uint64(len(s.riders)) * c.UsualUse / readingPart
+	}
+	return c.UsualAlone + uint64(len(s.riders)-1)*c.UsualUse
 }
 
 // need returns the gas that reaches each of some members.
@@ -128,29 +140,19 @@ func (c *Carriage) need(members []Passage) uint64 {
 		whole.add(members[i].Rider)
 	}
 	size := uint64(c.Manifest.Layout.Bytes() + whole.bytes)
-	// What is spared pays for a raise. That leaves the raise with which the carrier begins, and that for members which fail as they did here.
-	kept, unpaid := uint64(0), c.openingRaise(members)+updatesUse(members)
+	var kept uint64
 	for i := range members {
 		m := &members[i]
 		for _, supply := range load.add(m.Rider) {
 			if used, made := m.updateGas[supply.Feed]; made {
 				peak = max(peak, spent+ownGas+new(supply.Update.With(supply.Data)).Headroom())
 				spent += used + used/growthPart + ownGasEach + spareSlots*params.SstoreSetGas
-				unpaid -= min(used, unpaid)
 			}
 		}
 		// Members that have been left out may have done work that these must now do.
 		more := min(m.before-kept, c.Generous())
-		if m.raisable {
-			more = unpaid + unpaid/63
-		}
-		if !m.trace.ran {
-			unpaid += m.Uses
-		}
 		kept, spent = kept+m.Uses, spent+m.Uses+m.Uses/growthPart+ownGasEach
-		member := m.member
-		member.Raisable = m.raisable
-		peak = max(peak, spent+more+spareSlots*params.SstoreSetGas+member.Headroom(size))
+		peak = max(peak, spent+more+spareSlots*params.SstoreSetGas+m.member.Headroom(size))
 	}
 	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*dearestByte)
 }

@@ -76,11 +76,10 @@ func (c *CarrierCheck) fit(p *Passage, answers []chain.Answer) {
 		p.Result = unknown("max_gas leaves it no room beside another order")
 		p.Result.InCompany = true
 	case !p.OwnGas:
-		p.Untried = true
+		p.Untried, p.Result.Gas = true, p.Result.Gas-p.raise
 	case way >= 0:
 		p.Rider, p.Squeezed = c.squeezes[way].run.riders[0], c.squeezes[way].terms
-		p.Result.Gas = p.member.Call.Gas
-		p.forgoRaise()
+		p.Result.Gas, p.raise = p.member.Call.Gas, 0
 	default:
 		p.Result = Unfit(&answers[c.checks[0].run], "no carrier within max_gas, which is %d, has room for its call and its conditions, which use %d", c.terms.Most, p.Uses)
 	}

@@ -6,8 +6,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// Overhead returns what a carrier of one member that has passed can cost beside that member's call, with the raise that it may get in company.
-// It also returns that carrier's bytes.
+// Overhead returns what a carrier of one member that has passed can cost beside that member's call. It also returns that carrier's bytes.
 func (c *Carriage) Overhead(p *Passage) (overhead order.Overhead, bytes int) {
 	bytes = c.Manifest.Layout.Bytes() + p.size()
 	size := uint64(bytes)
@@ -21,8 +20,6 @@ func (c *Carriage) Overhead(p *Passage) (overhead order.Overhead, bytes int) {
 	}
 	floor := params.TxGas + size*dearestByte
 	overhead.Gas = max(gas, floor-min(floor, p.Result.Gas)) + size*c.ByteGas
-	most := c.Signable - min(c.Signable, p.Result.Gas) // No carrier has more.
-	overhead.Raise = min(p.Raise, most-min(overhead.Gas, most))
-	overhead.Gas = min(overhead.Gas+overhead.Raise, most)
+	overhead.Gas = min(overhead.Gas, c.Signable-min(c.Signable, p.Result.Gas)) // No carrier has more.
 	return overhead, bytes
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
@@ -15,113 +16,143 @@ import (
 )
 
 // The runs that check one carrier share an eth_call. The guard gets the very bytes and gas that it would in a call of its own,
-// and a venue sees the same sender, origin and price. Whatever goes wrong is asked again apart. See journal/second-guard.md.
+// and a venue sees the same sender, origin and price. See journal/second-guard.md.
 
 const (
-	// framesGas is go-ethereum's usual cap, and leaves a carrier's ample run all its gas behind the limited one.
+	// framesGas is go-ethereum's usual cap. An endpoint that refuses or cuts so much is asked for half, which ends with each run by itself.
 	framesGas = 50_000_000
-	// apartLasts is how long an endpoint that has not served frames is sent each run by itself.
-	apartLasts = time.Minute
+	// framesUnit is the gas in which that is measured, and frameGas is ample for what Frames.sol spends on a run, with its bytes.
+	framesUnit, frameGas = 1_000_000, 20_000
 )
 
 func isFrames(q *chain.Query) bool { return q.Carrier && q.Code != nil }
 
-// frames writes a call of Frames.sol.
+// frames writes a call of Frames.sol. Its sender is lent the price of all that gas, and so is seen with the funds that it has.
 func (r *request) frames(q *chain.Query, at order.BlockRef) {
 	listed, yes := contracts.KeeperSlot(q.Call.To), common.Hash{31: 1}
 	r.method("eth_call").call(q).pin(at.Hash)
 	r.text(",{").hex(q.Call.To[:]).text(`:{"code":`).hex(q.Code).text("},")
+	if q.Funds != nil {
+		funds := uint256.NewInt(q.Gas)
+		funds.Mul(funds, uint256.NewInt(q.Price)).Add(funds, q.Funds)
+		r.hex(q.From[:]).text(`:{"balance":"`).text(funds.Hex()).text(`"},`)
+	}
 	r.hex(q.Guard[:]).text(`:{"stateDiff":{`).hex(listed[:]).text(":").hex(yes[:]).text("}}}")
 }
 
-// sharing returns the places of the queries that each call is to answer. Of those that share one, the hungriest run last.
-func sharing(queries []*chain.Query) (calls [][]int) {
-	for i, q := range queries {
-		if q.Joins && len(calls) > 0 && mayShare(queries[i-1], q) {
-			calls[len(calls)-1] = append(calls[len(calls)-1], i)
-		} else {
+// needs returns the gas that a call must have left to give a run all of its own. Each of two calls on the way keeps a 64th.
+func needs(q *chain.Query) uint64 { return q.Gas + q.Gas/31 + frameGas }
+
+// sharing returns, of the queries at some places, those that each call of at most so much gas is to answer.
+func sharing(queries []*chain.Query, places []int, most uint64) (calls [][]int) {
+	open, used := -1, uint64(0)
+	for _, i := range places {
+		q := queries[i]
+		switch {
+		case !q.Carrier || needs(q) > most:
 			calls = append(calls, []int{i})
+		case open >= 0 && used+needs(q) <= most && mayShare(queries[calls[open][0]:i+1]):
+			calls[open], used = append(calls[open], i), used+q.Likely+frameGas
+		default:
+			open, used, calls = len(calls), q.Likely+frameGas, append(calls, []int{i})
 		}
-	}
-	for _, places := range calls {
-		slices.SortStableFunc(places, func(a, b int) int { return cmp.Compare(queries[a].Gas, queries[b].Gas) })
 	}
 	return calls
 }
 
-// mayShare leaves out a carrier with a value, since its run also shows whether the keeper takes a refund.
-func mayShare(a, b *chain.Query) bool {
-	alike := a.Carrier && b.Carrier && a.From == b.From && a.Call.To == b.Call.To && a.Price == b.Price && a.Time == 0 && b.Time == 0
-	return alike && a.Call.Value.IsZero() && b.Call.Value.IsZero() && max(a.Gas, b.Gas) < framesGas
+// mayShare reports whether the first and the last of some queries may.
+func mayShare(queries []*chain.Query) bool {
+	a, b := queries[0], queries[len(queries)-1]
+	alike := a.From == b.From && a.Call.To == b.Call.To && a.Price == b.Price && a.Time == 0 && b.Time == 0
+	return alike && !slices.ContainsFunc(queries[1:], func(q *chain.Query) bool { return !q.Joins })
 }
 
 // inFrames returns the query that answers for those at some places.
-func inFrames(queries []*chain.Query, places []int) *chain.Query {
+func inFrames(queries []*chain.Query, places []int, most uint64) *chain.Query {
 	first := queries[places[0]]
 	if len(places) == 1 {
 		return first
 	}
-	shared := &chain.Query{Kind: chain.Call, Carrier: true, From: first.From, Price: first.Price, Code: contracts.FramesCode(), Guard: first.Call.To}
+	shared := &chain.Query{Kind: chain.Call, Carrier: true, From: first.From, Price: first.Price, Funds: first.Funds, Code: contracts.FramesCode(), Guard: first.Call.To}
 	frames := make([]contracts.Frame, len(places))
 	for k, i := range places {
 		q := queries[i]
-		frames[k] = contracts.Frame{Gas: q.Gas - min(chain.IntrinsicGas(q.Call.Data), q.Gas), Carrier: q.Call.Data}
-		shared.Gas = min(shared.Gas+q.Gas, framesGas)
+		frames[k] = contracts.Frame{Gas: q.Gas - min(chain.IntrinsicGas(q.Call.Data), q.Gas), Value: q.Call.Value, Carrier: q.Call.Data}
+		if shared.Gas = min(shared.Gas+needs(q), most); q.Call.Value.Gt(&shared.Call.Value) {
+			shared.Call.Value = q.Call.Value
+		}
 	}
-	data, _ := contracts.EncodeFrames(first.Call.To, frames) // What does not fit gets no answer, and is asked apart.
-	shared.Call = order.Call{To: contracts.LensAddress, Data: data}
+	shared.Call.To = contracts.LensAddress
+	shared.Call.Data, _ = contracts.EncodeFrames(first.Call.To, frames) // What does not fit gets no answer, and is asked apart.
 	return shared
 }
 
-// unframe gives the queries at some places their parts of an answer, and reports whether each has one.
-// cut means that the endpoint's cap on gas has left members unreached, whom a call of their own might reach.
-func unframe(shared *chain.Answer, places []int, answers []chain.Answer) (served, cut bool) {
-	if len(places) == 1 {
-		answers[places[0]] = *shared
-		return true, false
+// unframe gives the queries at some places their parts of a shared answer, and returns those that have none.
+// whole means that the endpoint has run the call with all its gas, so that only a low guess can have left any.
+func unframe(asked *chain.Query, told *chain.Answer, places []int, answers []chain.Answer) (left []int, whole bool) {
+	gas, ends, err := contracts.DecodeFrames(told.Data)
+	if err != nil || told.Status != chain.Answered || len(ends) > len(places) {
+		return places, false
 	}
-	ends, err := contracts.DecodeFrames(shared.Data, len(places))
-	if err != nil || shared.Status != chain.Answered {
-		return false, false
-	}
+	whole = gas+chain.IntrinsicGas(asked.Call.Data)+framesUnit >= asked.Gas
 	for k, end := range ends {
 		reports, _ := contracts.ReportsOfCall(end.Records) // What is malformed has none.
 		reports = slices.DeleteFunc(reports, func(r contracts.Report) bool { return r.Mark == nil })
-		short := !end.HadItsGas && len(reports) > 0 && reports[len(reports)-1].Outcome == contracts.NotReached
-		if len(reports) == 0 || short && len(reports) == 1 { // A first member's record is a verdict.
-			return false, false
+		// A first member's record is a verdict. Others that the endpoint's cap has left unreached might be reached by a call of their own.
+		if len(reports) == 0 || !end.HadItsGas && reports[len(reports)-1].Outcome == contracts.NotReached && (len(reports) == 1 || !whole) {
+			left = append(left, places[k])
+		} else {
+			answers[places[k]] = chain.Answer{Status: chain.Answered, Data: end.Records}
 		}
-		answers[places[k]], cut = chain.Answer{Status: chain.Answered, Data: end.Records}, cut || short
 	}
-	return true, cut
+	return append(left, places[len(ends):]...), whole
 }
 
-// queryInFrames is queryAtAnyCap, but queries that may share a call do so.
-func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	until := e.apartUntil.Load()
-	if until != nil && time.Now().Before(*until) || !slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Joins }) {
+// queryInFrames is queryAtAnyCap, but queries that may share a call do so. What that leaves is asked again in calls of half the gas.
+func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) (_ []chain.Answer, failure error) {
+	if !slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Joins }) {
 		return c.queryAtAnyCap(ctx, e, at, queries, canaries)
 	}
-	calls := sharing(queries)
-	asked, answers := make([]*chain.Query, len(calls)), make([]chain.Answer, len(queries))
-	for k, places := range calls {
-		asked[k] = inFrames(queries, places)
+	answers, left, size := make([]chain.Answer, len(queries)), make([]int, 0, len(queries)), framesGas/framesUnit
+	for i := range queries {
+		left = append(left, i)
 	}
-	told, err := c.queryAtAnyCap(ctx, e, at, asked, canaries)
-	allServed, anyCut := true, false
-	for k, places := range calls {
-		served, cut := unframe(&told[k], places, answers)
-		allServed, anyCut = allServed && served, anyCut || cut
+	c.locked(func(now time.Time) { size = min(size, e.Budget.Frames.Most(now)) })
+	for ; len(left) > 0; size /= 2 {
+		calls, began := sharing(queries, left, uint64(size)*framesUnit), time.Now()
+		asked := make([]*chain.Query, len(calls))
+		for k, places := range calls {
+			asked[k] = inFrames(queries, places, uint64(size)*framesUnit)
+		}
+		told, err := c.queryAtAnyCap(ctx, e, at, asked, canaries)
+		var unanswered []int
+		var passed, failed bool
+		left = nil
+		for k, places := range calls {
+			if len(places) > 1 {
+				rest, whole := unframe(asked[k], &told[k], places, answers)
+				left, passed, failed = append(left, rest...), passed || whole && asked[k].Gas == uint64(size)*framesUnit, failed || !whole
+			} else if answers[places[0]] = told[k]; told[k].Status == chain.Unknown {
+				unanswered = append(unanswered, places[0])
+			}
+		}
+		// A gateway may fail a whole request for its overrides, in any way but these.
+		if errors.Is(err, errRateLimited) || errors.Is(err, errNoBlock) || errors.Is(ctx.Err(), context.Canceled) {
+			return answers, err
+		}
+		c.locked(func(now time.Time) {
+			if failed {
+				e.Budget.Frames.Halve(size, began, now)
+			} else if passed {
+				e.Budget.Frames.Passed(size, now)
+			}
+		})
+		if failure = err; len(left) > 0 {
+			left = slices.Sorted(slices.Values(append(left, unanswered...)))
+		}
+		if len(left) > 0 && (unwanted(ctx) || ctx.Err() != nil) {
+			return answers, cmp.Or(err, ctx.Err(), errMalformed)
+		}
 	}
-	// A gateway may fail a whole request for its overrides, in any way but these.
-	if errors.Is(err, errRateLimited) || errors.Is(err, errNoBlock) || errors.Is(ctx.Err(), context.Canceled) {
-		return answers, err
-	}
-	if !allServed || anyCut {
-		e.apartUntil.Store(new(time.Now().Add(apartLasts)))
-	}
-	if !allServed && !unwanted(ctx) {
-		return c.queryAtAnyCap(ctx, e, at, queries, canaries)
-	}
-	return answers, err
+	return answers, failure
 }

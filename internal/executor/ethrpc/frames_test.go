@@ -3,13 +3,16 @@ package ethrpc
 import (
 	"bytes"
 	"math"
+	"math/big"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/core/vm"
 	"github.com/ethereum/go-ethereum/core/vm/program"
 	"github.com/ethereum/go-ethereum/params"
+	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
@@ -32,41 +35,62 @@ func nosyVenue() []byte {
 }
 
 func TestRunsThatShareACallGiveTheRecordsThatEachDoesApart(t *testing.T) {
-	guard, keeper, venue := common.Address{0x9d}, common.Address{0xee}, common.Address{0x7e}
-	run := func(limit, gas uint64, from common.Address) chain.Query {
-		c := contracts.Carrier{Layout: contracts.Second}
-		for i, data := range [][]byte{nil, nil, {1}} {
-			call := contracts.Call{To: venue, Gas: limit, Data: data}
-			c.Members = append(c.Members, contracts.Member{Mark: contracts.Mark{1}, Ticket: contracts.Ticket{Number: uint32(i + 1)}, Until: math.MaxUint32, Call: call})
-		}
-		return chain.Query{Kind: chain.Call, Carrier: true, From: from, Call: order.Call{To: guard, Data: must.Get(c.Encode())}, Gas: gas, Price: 10 * params.GWei}
+	guard, keeper, poor, venue, burner := common.Address{0x9d}, common.Address{0xee}, common.Address{0xef}, common.Address{0x7e}, common.Address{0x7f}
+	type scene struct {
+		cap, value uint64
+		from, last common.Address
+		// most is the millions of gas with which runs share a call afterwards, and calls is how many they then take.
+		most, calls int
 	}
-	for name, c := range map[string]struct {
-		options gethtest.Options
-		from    common.Address
-		shares  bool
-	}{
-		"the usual cap":            {gethtest.Options{}, keeper, true},
-		"a cap of a whole carrier": {gethtest.Options{GasCap: params.MaxTxGas}, keeper, false},
-		"no keeper":                {gethtest.Options{}, venue, false},
+	run := func(s scene, limit, gas uint64, data ...[]byte) chain.Query {
+		c := contracts.Carrier{Layout: contracts.Second}
+		for i := range data {
+			call := contracts.Call{To: venue, Gas: limit, Data: data[i]}
+			if len(data) == 1 {
+				call.To = s.last
+			}
+			c.Members = append(c.Members, contracts.Member{
+				Mark: contracts.Mark{1}, Ticket: contracts.Ticket{Number: uint32(i + 1)}, Until: math.MaxUint32, Call: call, Value: uint256.Int{s.value},
+			})
+		}
+		call := order.Call{To: guard, Value: c.Value(), Data: must.Get(c.Encode())}
+		return chain.Query{Kind: chain.Call, Carrier: true, From: s.from, Call: call, Gas: gas, Price: 10 * params.GWei, Likely: 200_000, Funds: &uint256.Int{params.Ether / 2}}
+	}
+	for name, s := range map[string]scene{
+		"the usual cap":            {0, 0, keeper, venue, 50, 1},
+		"values":                   {0, 7, keeper, venue, 50, 1},
+		"a key that pays for 40M":  {0, 0, poor, venue, 50, 1},
+		"runs that burn their gas": {0, 0, keeper, burner, 50, 1},
+		"a cap of 25M":             {25_000_000, 0, keeper, venue, 25, 2},
+		"a cap of a whole carrier": {params.MaxTxGas, 0, keeper, venue, 13, 8},
+		"no keeper":                {0, 0, venue, venue, 13, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c.options.Funded = []common.Address{keeper}
-			c.options.Contracts = types.GenesisAlloc{
-				guard: {Code: contracts.Second.GuardCode(), Storage: map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}}}, venue: {Code: nosyVenue()},
-			}
-			client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, c.options).URL)
+			t.Parallel()
+			keepers := map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}, contracts.KeeperSlot(poor): {31: 1}}
+			options := gethtest.Options{GasCap: s.cap, Funded: []common.Address{keeper}, Contracts: types.GenesisAlloc{
+				guard: {Code: contracts.Second.GuardCode(), Storage: keepers}, venue: {Code: nosyVenue()}, burner: {Code: []byte{byte(vm.INVALID)}},
+				poor: {Balance: big.NewInt(40_000_000 * 10 * params.GWei)},
+			}}
+			client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, options).URL)
 			at := client.headAt(t, 0).BlockRef
-			queries := []chain.Query{run(1_000_000, params.MaxTxGas, c.from), run(16_300_000, 2*params.MaxTxGas, c.from), run(500_000, params.MaxTxGas, c.from)}
-			apart := client.Read(t.Context(), at, queries)
-			queries[1].Joins, queries[2].Joins = true, true
+			queries := []chain.Query{run(s, 1_000_000, params.MaxTxGas, nil, nil, []byte{1}), run(s, 16_300_000, 2*params.MaxTxGas, nil, nil, []byte{1})}
+			for i := range uint64(6) {
+				queries = append(queries, run(s, 16_300_000-i, params.MaxTxGas, []byte{1}))
+			}
+			apart, joined, places := client.Read(t.Context(), at, queries), []*chain.Query(nil), []int(nil)
+			for i := range queries {
+				queries[i].Joins, joined, places = i > 0, append(joined, &queries[i]), append(places, i)
+			}
 			for i, got := range client.Read(t.Context(), at, queries) {
-				if want := apart[i]; got.Status != want.Status || !bytes.Equal(got.Data, want.Data) || (len(got.Data) > contracts.MaxCopy) != (c.from == keeper) {
+				if want := apart[i]; got.Status != want.Status || !bytes.Equal(got.Data, want.Data) || (len(got.Data) > 0) != (s.from != venue) {
 					t.Errorf("run %d gives %+v, and apart %+v", i, got, want)
 				}
 			}
-			if shared := client.remotes[0].apartUntil.Load() == nil; shared != c.shares || len(sharing([]*chain.Query{&queries[0], &queries[1], &queries[2]})) != 1 {
-				t.Errorf("they have shared a call: %v", shared)
+			var most int
+			client.locked(func(time.Time) { most = min(client.remotes[0].Budget.Frames.Most(time.Time{}), framesGas/framesUnit) }) // It has not grown back by then.
+			if calls := len(sharing(joined, places, uint64(most)*framesUnit)); most != s.most || calls != s.calls {
+				t.Errorf("they now take %d calls of up to %dM gas", calls, most)
 			}
 		})
 	}

@@ -240,14 +240,14 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 	return answers, failure
 }
 
-// batchEnd returns where the batch of queries that begins at a place ends. It holds at most so many calls, of which each company of views shares one.
+// batchEnd returns where the batch of queries that begins at a place ends. It holds at most so many calls, of which each company of views shares one, and so do a carrier's runs.
 func batchEnd(queries []chain.Query, from, most int) (end int) {
 	calls, views, companies := 0, 0, map[company]bool{}
 	for end = from; end < len(queries); end++ {
 		if q := &queries[end]; isView(q) {
 			companies[companyOf(q)] = true
 			views++
-		} else {
+		} else if !q.Joins {
 			calls++
 		}
 		if calls+len(companies) > most || views > contracts.MaxViews {

@@ -54,8 +54,6 @@ type remote struct {
 	validatesRuns atomic.Bool
 	// cappedUntil is how long its runs keep within the most gas that a transaction may have, since it has refused more.
 	cappedUntil atomic.Pointer[time.Time]
-	// apartUntil is how long no two runs of a carrier share a call.
-	apartUntil atomic.Pointer[time.Time]
 }
 
 // remoteOf needs the lock. It returns nil for an endpoint that has been retired.

@@ -30,8 +30,8 @@ const (
 	maxWriteBytes = 2 << 20
 	// dearestSlot bounds what an endpoint can make us believe of a storage slot.
 	dearestSlot = 200_000
-	// guessedUse stands for what a member takes, until the lane has signed a carrier.
-	guessedUse = 200_000
+	// These stand for what a member takes in company and alone, until the lane has signed a carrier.
+	guessedUse, guessedAlone = 170_000, 330_000
 )
 
 // carriage returns the terms of the carriers that are checked on a head.
@@ -44,7 +44,8 @@ func (l *Lane) carriage(head *chain.Head) *check.Carriage {
 	if profile.DataCostsGas {
 		terms.Bytes = rollupBytes
 	}
-	terms.ByteGas, terms.UsualUse = l.byteGas(), cmp.Or(l.guarding.usualUse, guessedUse)
+	terms.ByteGas, terms.Funds = l.byteGas(), l.state.Balance.Clone()
+	terms.UsualUse, terms.UsualAlone = cmp.Or(l.guarding.usualUse, guessedUse), cmp.Or(l.guarding.usualAlone, guessedAlone)
 	terms.AmplyPaid = func(p *check.Passage) bool { return l.amplyPaid(terms, p) }
 	terms.Manifest = order.Manifest{
 		Guard:   l.guarding.verified,
@@ -101,7 +102,7 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 			break
 		}
 		if len(riders) > 0 {
-			c.checks = append(c.checks, j.plan.Carrier(c.terms, l.state.ID.Signer, c.terms.Seated(riders)))
+			c.checks = append(c.checks, j.plan.Carrier(c.terms, l.state.ID.Signer, riders))
 		}
 		items = items[size:]
 	}

@@ -25,8 +25,8 @@ type guarding struct {
 	trouble           string
 	// layout is First or Second. It is a guess until the guard's code has been read.
 	layout guards.Layout
-	// usualUse is a little more than the members of the last carrier took on average.
-	usualUse uint64
+	// usualUse and usualAlone are a little more than the members of the last carrier took on average, there and alone.
+	usualUse, usualAlone uint64
 	// refusesRefund means that the key has been seen to, and not seen to take one since.
 	refusesRefund bool
 	// read, unless zero, is the ID of the read that is out. The next begins at readAt.
@@ -96,11 +96,12 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 
 // noteUses takes the members of a carrier that is to be signed.
 func (g *guarding) noteUses(members []check.Passage) {
-	var sum uint64
+	var together, alone uint64
 	for i := range members {
-		sum += members[i].Uses
+		together, alone = together+members[i].Uses, alone+max(members[i].Uses, members[i].UsesAlone)
 	}
-	g.usualUse = (sum + sum/4) / uint64(len(members))
+	usual := func(sum uint64) uint64 { return (sum + sum/16) / uint64(len(members)) }
+	g.usualUse, g.usualAlone = usual(together), usual(alone)
 }
 
 // settled reports whether enough endpoints have given an answer.

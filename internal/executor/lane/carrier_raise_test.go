@@ -151,6 +151,7 @@ func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T
 	var traded, cheatedUnraised, updates int
 	for seed := range uint64(*quietSeeds) {
 		v := quietVenue{newGuardRig(t), rand.New(rand.NewPCG(seed, 0))}
+		v.deployGuard([]guards.Layout{guards.First, guards.Second}[seed%2])
 		v.alter = func(q *chain.Query, a *chain.Answer) {
 			if v.answer(q, a); q.Kind == chain.Fetch {
 				a.Data = []byte("a price")
@@ -161,12 +162,12 @@ func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T
 			unraised := must.Get(guards.DecodeCarrier(tx.Call.Data))
 			updates += len(unraised.Updates)
 			for i := range unraised.Members {
-				unraised.Members[i].Raisable = false
+				unraised.Members[i].Call.Gas -= tx.Manifest.Members[i].Raise
 			}
 			for range 8 {
 				rightly, wrongly := v.mine(&tx, tx.Call.Data)
 				if traded += rightly; wrongly > 0 {
-					t.Errorf("seed %d: %d", seed, wrongly)
+					t.Fatalf("seed %d: %d members succeed without their trade, of %+v", seed, wrongly, tx.Manifest.Members)
 				}
 				_, wrongly = v.mine(&tx, must.Get(unraised.Encode()))
 				cheatedUnraised += wrongly
@@ -178,29 +179,41 @@ func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T
 	}
 }
 
-func TestACarrierTakesTwoSimulationsAndOneMoreForEachMaxFeeThatCannotPayForTheRaise(t *testing.T) {
+func TestEachMemberWithoutALimitRunsAloneAndAllRunsMayShareACall(t *testing.T) {
 	for _, c := range []struct {
-		layout      guards.Layout
-		maxFee      uint64
-		simulations int
-	}{{guards.Second, 0, 2}, {guards.Second, params.Ether, 2}, {guards.First, params.Ether, 41}} {
-		r := newGuardRig(t)
+		layout guards.Layout
+		value  uint64
+		calls  int
+	}{{guards.Second, 0, 1}, {guards.First, 0, 1}, {guards.Second, 1, 3}} {
+		r, calls := newGuardRig(t), 0
 		r.deployGuard(c.layout)
-		var specs []*order.Spec
-		for i := range int64(40) {
-			specs = append(specs, with(r.spec(0, "trade", i, 1), payingAtMost(c.maxFee*uint64(i%10/9))))
+		r.alter = func(q *chain.Query, a *chain.Answer) {
+			if r.answer(q, a); q.Carrier && !q.Joins {
+				calls++
+			}
 		}
-		if signed := r.carry(specs...); len(signed) != len(specs) || len(r.signed) != 1 || r.carried != c.simulations {
-			t.Errorf("%+v: it signed %d in %d carriers, after %d simulations", c, len(signed), len(r.signed), r.carried)
+		specs := []*order.Spec{r.trade()}
+		for i := range int64(40) {
+			specs = append(specs, with(r.spec(0, "trade", i, 1), payingAtMost(params.Ether*uint64(i%10/9))))
+		}
+		specs[1].Call.Value.SetUint64(c.value)
+		if signed := r.carry(specs...); len(signed) != len(specs) || len(r.signed) != 1 || r.carried != 2+40 || calls != c.calls {
+			t.Errorf("%+v: it signed %d in %d carriers, after %d runs in %d calls", c, len(signed), len(r.signed), r.carried, calls)
 		}
 	}
+}
 
-	r := newGuardRig(t)
-	tight := with(r.spec(0, "trade", 2, 1), payingAtMost(params.Ether/20_000))
-	heavy := r.spec(2_500_000, "spew", 900_000)
-	r.carry(heavy, tight)
-	if r.expectSigned(r.carry(heavy, tight), 1, 2); r.carried != 3 || r.signed[0].Manifest.Members[1].Raisable {
-		t.Errorf("after %d simulations it signed %+v", r.carried, r.signed[0].Manifest.Members)
+func TestBeforeVersion8ALimitCoversTheRunAloneWithNoRaise(t *testing.T) {
+	const due = 2_000_000
+	v := quietVenue{guardRig: newGuardRig(t)}
+	v.deployGuard(guards.First)
+	v.setCell(v.evm, 0, due/55)
+	specs := []*order.Spec{v.spec(0, "waiveQuietly", 10, 0, 99), v.spec(0, "tradeQuietly", 11, 1, 99, 99, 0, 0)}
+	at7 := func() []order.ID { return v.hand(&wire.Work{Carriers: []int{2}, Version: 7}, specs) }
+	v.expectSigned(at7(), 1)
+	v.expectSigned(at7(), 1, 2)
+	if m := v.signed[0].Manifest.Members[1]; m.Gas < due || m.Raise != 0 {
+		t.Errorf("it signed %+v", m)
 	}
 }
 
@@ -215,16 +228,5 @@ func TestAClusterOfVersion7SendsTheSecondGuardNothingAndTheFirstNoOpener(t *test
 	}
 	if r.expectSigned(r.carry(r.trade()), 1); r.signed[0].Manifest.Layout != guards.FirstOpened {
 		t.Errorf("at version 8 it has layout %d", r.signed[0].Manifest.Layout)
-	}
-}
-
-// Its conditions have warmed storage for those behind it, in the check alone.
-func TestWhatAMemberThatIsLeftOutUsedIsTheRaiseWithWhichItsCarrierBegins(t *testing.T) {
-	r := newGuardRig(t)
-	const dear = 300_000
-	unmet := with(r.spec(0, "idle"), func(s *order.Spec) { s.Preconditions = []order.Condition{*r.dearView(dear), r.cellIs(7)} })
-	r.expectSigned(r.carry(r.spec(0, "idle"), unmet, r.spec(0, "idle"), with(r.trade(), func(s *order.Spec) { s.Trigger = new(r.cellIs(7)) })), 1, 3)
-	if raise := must.Get(guards.DecodeCarrier(r.signed[0].Call.Data)).Raise; raise < dear || raise > dear+20_000 {
-		t.Errorf("it begins with a raise of %d", raise)
 	}
 }

@@ -100,7 +100,7 @@ func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsign
 		return nil, ErrTicket
 	case o.Spec.GasLimit != 0 && m.Gas != o.Spec.GasLimit && !l.squeezed(manifest, o):
 		return nil, ErrCall
-	case m.Raisable && (o.Spec.GasLimit != 0 || manifest.Layout != contracts.Second):
+	case m.Raise != 0 && (o.Spec.GasLimit != 0 || manifest.Layout == contracts.First || m.Raise > m.Gas):
 		return nil, ErrCall
 	}
 	seat := &order.Seat{Place: place, Members: len(manifest.Members), Guard: manifest.Guard, Tickets: m.Tickets, Gas: m.Gas, Follows: follows}

@@ -405,29 +405,30 @@ func TestACallThatAPostconditionUndoesCountsAsARevert(t *testing.T) {
 	})
 }
 
-func TestALayoutWaitsForVersion8AndNoStatedLimitIsRaisable(t *testing.T) {
+func TestALayoutWaitsForVersion8AndNoStatedLimitIsRaised(t *testing.T) {
 	for _, c := range []struct {
 		version  uint8
 		layout   contracts.Layout
 		gasLimit uint64
-		raisable bool
+		raise    uint64
 		want     error
 	}{
-		{7, contracts.First, 0, false, nil},
-		{7, contracts.FirstOpened, 0, false, ledger.ErrOrder},
-		{7, contracts.Second, 0, false, ledger.ErrOrder},
-		{8, contracts.FirstOpened, 0, false, nil},
-		{8, contracts.FirstOpened, 0, true, ledger.ErrCall},
-		{8, contracts.Second, 0, true, nil},
-		{8, contracts.Second, 100, false, nil},
-		{8, contracts.Second, 100, true, ledger.ErrCall},
+		{7, contracts.First, 0, 0, nil},
+		{7, contracts.First, 0, 1, ledger.ErrCall},
+		{7, contracts.FirstOpened, 0, 0, ledger.ErrOrder},
+		{7, contracts.Second, 0, 0, ledger.ErrOrder},
+		{8, contracts.FirstOpened, 0, 1, nil},
+		{8, contracts.Second, 0, 1, nil},
+		{8, contracts.Second, 0, 1 << 40, ledger.ErrCall},
+		{8, contracts.Second, 100, 0, nil},
+		{8, contracts.Second, 100, 1, ledger.ErrCall},
 	} {
 		r := newGuardRig(newRig(t, c.version, false))
 		r.do(ledger.Op{Raise: c.version, MarkSecret: lostSecret})
 		r.do(ledger.Op{Term: 1})
 		r.accept(spec("a", func(s *order.Spec) { s.GasLimit = c.gasLimit }))
 		m, specs := r.manifest(laneA, guardA, "a")
-		m.Layout, m.Members[0].Raisable = c.layout, c.raisable
+		m.Layout, m.Members[0].Raise = c.layout, c.raise
 		if refusal := r.offerCarrier(laneA, m, specs).Refusal; !errors.Is(refusal, c.want) {
 			t.Errorf("%+v is answered %v", c, refusal)
 		}

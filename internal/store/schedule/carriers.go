@@ -152,7 +152,7 @@ func (c *Chain) justCarried(o *order.Order) bool {
 func (c *Chain) memberSigned(o *order.Order) float64 {
 	member, known := &c.carrying.last.Manifest.Members[o.Seat.Place], c.functions.of(o.Spec)
 	if o.Spec.GasLimit == 0 {
-		known.carriedLimit = member.Gas
+		known.carriedLimit = member.Gas - member.Raise
 	}
 	gas := c.carrying.receipts.of(member.Uses)
 	smooth(&known.carried, float64(member.Uses))

@@ -15,6 +15,8 @@ const (
 	firstGasWindow, leastGasWindow = 64e6, 40e6
 	// gasWindowParts is into how many batches it is split at least.
 	gasWindowParts = 8
+	// coldCost is about how many times its gas in a carrier a member takes alone.
+	coldCost = 1.8
 	// baseMemory is over how many batches a least time is forgotten.
 	baseMemory = 64
 	// After gasPause in which no carrier was signed or late, it begins afresh.
@@ -30,18 +32,22 @@ type gasWindow struct {
 	timedAt time.Duration
 }
 
-// simulatedGas returns what checking a batch's carriers takes. One runs twice if any member gives no limit.
-func (b *batch) simulatedGas() (gas float64) {
-	runs := 1.0
+// simulatedGas returns what checking a batch's carriers takes. One runs twice if any member gives no limit, and such a member also runs alone.
+func (b *batch) simulatedGas() float64 {
+	var together, alone float64
 	for _, t := range b.tickets {
-		if t.batched {
-			gas += float64(t.chain.functions.asMember(t.order.Spec))
+		if !t.batched {
+			continue
 		}
-		if t.batched && t.order.Spec.GasLimit == 0 {
-			runs = 2
+		gas := float64(t.chain.functions.asMember(t.order.Spec))
+		if together += gas; t.order.Spec.GasLimit == 0 {
+			alone += coldCost * gas
 		}
 	}
-	return runs * gas
+	if alone == 0 {
+		return together
+	}
+	return 2*together + alone
 }
 
 // most is infinite where the endpoints are the exchange's own. The window on orders is enough there.
