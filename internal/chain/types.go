@@ -147,6 +147,10 @@ type Query struct {
 	// Joins means that a Carrier is a further run of the one before it, and may share its call. Likely is a guess at the gas that it uses.
 	Joins  bool
 	Likely uint64
+	// Warms means that such a run changes nothing that a venue can see, and may leave what it reads warm for those behind it.
+	Warms bool
+	// Deal is as in the wire.Work of a Carrier.
+	Deal uint64
 	// Funds, unless nil, is what a Carrier's sender is known to hold.
 	Funds *uint256.Int
 }

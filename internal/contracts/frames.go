@@ -26,6 +26,8 @@ type Frame struct {
 	Gas     uint64
 	Value   uint256.Int
 	Carrier []byte
+	// Stays means that it is not reverted.
+	Stays bool
 }
 
 // Framed is what became of a Frame. Records is empty if the guard reverted.
@@ -40,6 +42,9 @@ func EncodeFrames(guard common.Address, frames []Frame) ([]byte, error) {
 	for _, frame := range frames {
 		p.number("a frame's gas", frame.Gas, 4)
 		p.value(&frame.Value)
+		if p.data = append(p.data, 0); frame.Stays {
+			p.data[len(p.data)-1] = 1
+		}
 		p.section(func() { p.data = append(p.data, frame.Carrier...) })
 	}
 	return p.data, p.err

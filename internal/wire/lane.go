@@ -143,6 +143,8 @@ type Work struct {
 	Carriers []int
 	// Version is the shard's. Leaders of version 6 leave it zero.
 	Version uint8
+	// Deal counts the chain's guarded batches. It chooses their endpoints, so that each gets an even part of the gas.
+	Deal uint64
 }
 
 // Item is one due order.

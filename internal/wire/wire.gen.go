@@ -20950,8 +20950,8 @@ func (z *Watching) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -21000,6 +21000,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.Carriers[za0002])
 	}
 	o = msgp.AppendUint8(o, z.Version)
+	o = msgp.AppendUint64(o, z.Deal)
 	return
 }
 
@@ -21158,6 +21159,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Deal, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Deal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -21176,7 +21185,7 @@ func (z *Work) Msgsize() (s int) {
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize() + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize + (len(z.Carriers) * (msgp.IntSize)) + msgp.Uint8Size
+	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize() + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize + (len(z.Carriers) * (msgp.IntSize)) + msgp.Uint8Size + msgp.Uint64Size
 	return
 }
 

@@ -1,7 +1,6 @@
 package endpoint
 
 import (
-	"bytes"
 	"testing"
 	"time"
 )
@@ -41,10 +40,10 @@ func TestALargeCarrierIsNotRepeatedAtProvidersThatAreOnlyBusyAndStillOutlastsOne
 		r.nodes[stalled].stalls = 0
 		r.pass(time.Second)
 	}
-	for range 4 {
+	for _, quickest := range []time.Duration{300 * ms, 300 * ms, 200 * ms, 200 * ms} {
 		r.nextBlock()
 		r.pass(90 * ms)
-		asked, r.nodes[0].trip, r.nodes[1].trip, r.nodes[2].trip = 0, 300*ms, 300*ms, 300*ms
+		asked, r.nodes[0].trip, r.nodes[1].trip, r.nodes[2].trip = 0, quickest, 300*ms, 300*ms
 		a, _ := r.read(Check, carrier)
 		if r.pass(350 * ms); !a.Agreed || asked != 2 {
 			t.Errorf("it gives %+v, and was run %d times", a.Agreed, asked)
@@ -58,14 +57,14 @@ func TestLargeCarriersAreSpreadOverProvidersButStayWithNodesThatAreNear(t *testi
 		var third int
 		r := newRig(t, &node{trip: 30 * ms}, &node{trip: second}, &node{trip: 150 * ms, price: func(uint64) byte { third++; return 1 }})
 		const checks = 30
-		for i := range byte(checks) {
+		for i := range uint64(checks) {
 			carrier := probe
-			carrier.Carrier, carrier.Call.Data = true, bytes.Repeat([]byte{i}, largeCarrier)
+			carrier.Carrier, carrier.Call.Data, carrier.Deal = true, make([]byte, largeCarrier), i
 			r.nextBlock()
 			r.pass(160 * ms)
 			r.read(Check, carrier)
 		}
-		if spreads && (third < checks/2 || third == checks) || !spreads && third > 0 {
+		if spreads && third != checks*2/3 || !spreads && third > 0 {
 			t.Errorf("with the second %s away, the third has made %d of %d checks", second, third, checks)
 		}
 	}

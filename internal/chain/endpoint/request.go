@@ -13,7 +13,7 @@ const (
 	sampleGap = 250 * time.Millisecond
 	// An endpoint that lacks a block that it should have is asked again after retryGap, which doubles maxRetries times.
 	retryGap, maxRetries = 25 * time.Millisecond, 5
-	// An endpoint is overdue with a heavy request once it has taken promptTimes as long as another.
+	// An endpoint is overdue with a heavy request once it has taken promptTimes as long as another, beside its distance.
 	promptTimes = 3
 	// repeatGap is when what needs two is asked again. One lost request must not make an endpoint Silent.
 	repeatGap = 3 * time.Second
@@ -82,8 +82,8 @@ type Request struct {
 	spared    panel
 	sparedFor time.Duration
 	// heavy means that it is slow for its own gas, or for that of others like it at the same providers. More tries would only lengthen
-	// their queues. So it has no repeat, and turns to another endpoint only after sparedFor, and if one has answered by then, which
-	// sets prompt. See journal/second-guard.md.
+	// their queues. So it has no repeat, and turns to another endpoint only after sparedFor, and if one has answered in as little
+	// as is then left, which sets prompt. See journal/provider-gas.md.
 	heavy, prompt bool
 	// inTurn, if set, leads. Such a request is large and in no hurry, so it is not hedged, and its time says nothing of an endpoint.
 	inTurn *Endpoint
@@ -460,8 +460,12 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 	if result != Answered {
 		r.spared, r.heavy = nil, false
 	}
-	if took := now.Sub(r.began); r.heavy && !r.prompt && took <= r.sparedFor {
-		r.prompt, r.sparedFor = true, min(r.sparedFor, promptTimes*took+near)
+	if took := now.Sub(r.began); r.heavy && !r.prompt && took <= r.limit-r.sparedFor {
+		var farthest time.Duration
+		for _, asked := range r.tries {
+			farthest = max(farthest, asked.roundTrip())
+		}
+		r.prompt, r.sparedFor = true, min(r.sparedFor, promptTimes*took+farthest+near)
 	}
 	if r.onEnd != nil {
 		r.onEnd(t)

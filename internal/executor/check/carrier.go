@@ -27,7 +27,7 @@ type CarrierCheck struct {
 	// ample is limited if every member gives its limit.
 	limited, ample *simulation
 	// alone has, by their places, where members that give no limit run with nobody ahead.
-	alone    map[int]seat
+	alone    map[int]aloneRun
 	squeezes []squeeze
 }
 
@@ -37,8 +37,9 @@ type Passage struct {
 	Result Result
 	// Uses is the gas that it took, and before what all those ahead of it did.
 	Uses, before uint64
-	// UsesAlone is what it took with nobody ahead, with its updates, or zero if it gives its limit. raise is what that has added to Result.Gas.
-	UsesAlone, raise uint64
+	// RanAlone is what its run with nobody ahead took, with its updates, or zero if it gives its limit. usesAlone is the most that this can
+	// be in cold storage, and raise what that has added to Result.Gas.
+	RanAlone, usesAlone, raise uint64
 	// updateGas is what the update of each of its feeds used.
 	updateGas map[order.Feed]uint64
 	// trace is what it may have left for those behind it.
@@ -53,7 +54,7 @@ type Passage struct {
 
 // Carrier adds the reads that check some riders as one carrier from signer.
 func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) CarrierCheck {
-	c := CarrierCheck{terms: terms, riders: riders, checks: make([]Check, len(riders)), alone: map[int]seat{}}
+	c := CarrierCheck{terms: terms, riders: riders, checks: make([]Check, len(riders)), alone: map[int]aloneRun{}}
 	c.limited = p.simulate(terms, signer, riders, false)
 	c.ample = c.limited
 	if slices.ContainsFunc(riders, (*Rider).needsTrial) {
@@ -67,15 +68,7 @@ func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) 
 		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
 	}
 	p.readEnforced(terms, signer, riders, c.checks)
-	for i, r := range riders {
-		switch {
-		case r.Spec.GasLimit != 0:
-		case i == 0:
-			c.alone[i] = seat{c.ample, 0}
-		default:
-			c.alone[i] = seat{p.simulate(terms, signer, riders[i:i+1], true), 0}
-		}
-	}
+	c.runAlone(p, signer)
 	if len(riders) == 1 {
 		c.squeezes = p.squeezes(terms, signer, riders[0])
 	}
@@ -136,7 +129,7 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 
 // addRun adds the query of a simulation whose carrier is complete.
 func (p *Plan) addRun(s *simulation, terms *Carriage, signer common.Address, gas uint64) {
-	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: gas, NeedsCap: terms.NeedsCap, Likely: terms.likelyGas(s), Funds: terms.Funds}
+	query := chain.Query{Kind: chain.Call, Carrier: true, From: signer, Gas: gas, NeedsCap: terms.NeedsCap, Likely: terms.likelyGas(s), Deal: terms.Deal, Funds: terms.Funds}
 	data, _ := s.carrier.Encode() // The guard refuses what is not whole, and the carrier is then split.
 	query.Call = (order.Call{To: terms.Manifest.Guard, Value: s.carrier.Value(), Data: data})
 	if !query.Call.Value.IsZero() { // A member that fails on chain leads to a refund. With one wei to spare, a keeper that would refuse it does so here.
@@ -195,12 +188,12 @@ func (c *Carriage) ManifestOf(members []Passage) (manifest order.Manifest, specs
 func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
-	if alone := c.alone[place]; !p.measureAlone(alone, &answers[alone.query]) {
+	if !p.measureAlone(c.alone[place], answers) {
 		return
 	}
 	estimate := p.Uses
 	if !c.terms.raises() {
-		estimate = max(estimate, p.UsesAlone)
+		estimate = max(estimate, p.usesAlone)
 	}
 	// A limit of its own was chosen to save gas, and stays.
 	roomy := p.Spec.MaxFee.IsZero() || !p.OwnGas && p.member.Call.Gas >= c.terms.Modest() && c.terms.roomy(p, p.raised(&sizing, p.member.Call.Gas))

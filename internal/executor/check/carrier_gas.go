@@ -35,16 +35,16 @@ type Carriage struct {
 	Manifest order.Manifest
 	// Cap is the most gas that a carrier may have in a check, and ByteGas what a rollup takes of that for each byte.
 	Cap, ByteGas uint64
-	// NeedsCap and Funds are as in a chain.Query.
-	NeedsCap uint64
-	Funds    *uint256.Int
+	// NeedsCap, Deal and Funds are as in a chain.Query.
+	NeedsCap, Deal uint64
+	Funds          *uint256.Int
 	// Bytes is the most that a carrier's members may have.
 	Bytes int
 	// Signable is as much of Cap as max_gas allows.
 	Signable uint64
 	// Update is policy.Rules.UpdateWith.
 	Update func(feed order.Feed, usualGas uint64) *order.Update
-	// UsualUse and UsualAlone are guesses at a member's Uses and UsesAlone.
+	// UsualUse and UsualAlone are guesses at a member's Uses and RanAlone.
 	UsualUse, UsualAlone uint64
 	// AmplyPaid reports whether a member's max_fee covers its gas and its overhead at any price that its carrier is likely to offer.
 	AmplyPaid func(*Passage) bool
@@ -118,7 +118,7 @@ func (r *Rider) furtherViews() uint64 {
 // firstLimit returns the limit to try for an order that gives none.
 func (c *Carriage) firstLimit(r *Rider) uint64 {
 	generous := max(r.Gas, c.Modest())
-	if r.OwnGas || r.Gas != 0 && !c.roomy(&Passage{Rider: r, Uses: c.UsualUse}, generous+r.updateLimits()) {
+	if r.OwnGas || r.Gas != 0 && !c.likelyRoomy(r, generous) {
 		return r.Gas
 	}
 	return generous

@@ -1,6 +1,9 @@
 package check
 
 import (
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/params"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 )
@@ -9,21 +12,79 @@ import (
 // report success. What they used does not bound that work, since a cheap call can make a dear one needless. So each member without
 // a limit also runs alone, and the limit that passes its trial is raised by what it then uses more. See journal/bug-594-parts-of-shared-work.md.
 
-// measureAlone takes a member's run with nobody ahead, and reports whether that shows its use.
-func (p *Passage) measureAlone(at seat, answer *chain.Answer) bool {
-	switch alone := at.asRun(answer); {
-	case alone.Status != chain.Answered || alone.Short:
-		p.Result = unknown("too few RPC endpoints have tried its gas limit: %s", alone.Detail)
-	case at.unreached(answer):
-		p.Result = Unfit(answer, tooLittleGas)
-	default:
-		p.UsesAlone = alone.Runs[0].GasUsed
-		for _, gas := range at.updateGas(answer) { // Its updates may leave it their work too.
-			p.UsesAlone += gas
-		}
-		return true
+// A run alone takes about twice the gas of a place in a carrier, mostly for cold storage. So a few of the first member's views are read
+// once ahead of those runs, with so much gas each. What that takes is the most that it can spare any of them, and is added to each.
+const warmingViews, warmingGas = 4, 200_000
+
+// aloneRun is a member's run with nobody ahead. warming, unless nil, may have gone before it.
+type aloneRun struct {
+	seat
+	warming *simulation
+}
+
+// runAlone adds those runs. A member that must save gas has its own ahead of the warming, so that its limit is no higher than it needs.
+func (c *CarrierCheck) runAlone(p *Plan, signer common.Address) {
+	var roomy []int
+	add := func(place int, warming *simulation) {
+		c.alone[place] = aloneRun{seat{p.simulate(c.terms, signer, c.riders[place:place+1], true), 0}, warming}
 	}
-	return false
+	for i, r := range c.riders {
+		switch {
+		case r.Spec.GasLimit != 0:
+		case i == 0:
+			c.alone[i] = aloneRun{seat: seat{c.ample, 0}}
+		case c.terms.likelyRoomy(r, c.terms.Modest()):
+			roomy = append(roomy, i)
+		default:
+			add(i, nil)
+		}
+	}
+	var warming *simulation
+	if len(roomy) > 2 && !c.terms.hasReservoir() && c.terms.raises() {
+		warming = p.warm(c.terms, signer, c.riders[0])
+	}
+	for _, i := range roomy {
+		add(i, warming)
+	}
+}
+
+// warm adds a run that reads a rider's views, and makes neither its updates nor its call. It fills the word of the others' tickets too.
+func (p *Plan) warm(terms *Carriage, signer common.Address, r *Rider) *simulation {
+	views := r.views()
+	m := contracts.Member{
+		Ticket: contracts.Ticket{Series: unusedSeries, Number: 1}, Until: r.member.Until,
+		Conditions: views[:min(len(views), warmingViews)], Call: contracts.Call{To: contracts.LensAddress, Gas: params.CallStipend},
+	}
+	for i := range m.Conditions {
+		m.Conditions[i].Gas = min(m.Conditions[i].Gas, warmingGas)
+	}
+	s := &simulation{carrier: contracts.Carrier{Layout: terms.Manifest.Layout, Reserve: terms.Manifest.Reserve, Members: []contracts.Member{m}}}
+	p.addRun(s, terms, signer, terms.Cap)
+	p.Queries[s.query].Warms = true
+	return s
+}
+
+// measureAlone takes a member's run alone, and reports whether that shows its use.
+func (p *Passage) measureAlone(at aloneRun, answers []chain.Answer) bool {
+	answer := &answers[at.query]
+	runs := []chain.Answer{at.asRun(answer)}
+	if at.warming != nil {
+		runs = append(runs, seat{at.warming, 0}.asRun(&answers[at.warming.query]))
+	}
+	for _, gas := range at.updateGas(answer) { // Its updates may leave it their work too.
+		p.RanAlone, p.usesAlone = p.RanAlone+gas, p.usesAlone+gas
+	}
+	for _, run := range runs {
+		if run.Status != chain.Answered || run.Short {
+			p.Result = unknown("too few RPC endpoints have tried its gas limit: %s", run.Detail)
+			return false
+		}
+		p.usesAlone += run.Runs[0].GasUsed
+	}
+	if p.RanAlone += runs[0].Runs[0].GasUsed; at.unreached(answer) {
+		p.Result = Unfit(answer, tooLittleGas)
+	}
+	return p.Result.Passed
 }
 
 // raises reports whether the ledger can keep a raise. Before version 8 the limit itself covers the run alone, at the cost of a further check.
@@ -31,10 +92,10 @@ func (c *Carriage) raises() bool { return c.Manifest.Layout != contracts.First }
 
 // raised returns the limit to sign for one that has passed its trial. The call keeps the gas that it had to spare there, and a margin on all its work.
 func (p *Passage) raised(sizing *Sizing, tried uint64) uint64 {
-	if p.UsesAlone <= p.Uses {
+	if p.usesAlone <= p.Uses {
 		return tried
 	}
-	return min(max(tried+p.UsesAlone-p.Uses, sizing.Margin(p.UsesAlone, p.Spec.Call.Data)), max(p.most, tried))
+	return min(max(tried+p.usesAlone-p.Uses, sizing.Margin(p.usesAlone, p.Spec.Call.Data)), max(p.most, tried))
 }
 
 // roomy reports whether a member need not save gas: it has no max_fee, or one that amply covers this limit.
@@ -42,4 +103,9 @@ func (c *Carriage) roomy(p *Passage, limit uint64) bool {
 	priced := *p
 	priced.Result.Gas = limit
 	return p.Spec.MaxFee.IsZero() || p.Spec.CountsOverhead && c.AmplyPaid(&priced)
+}
+
+// likelyRoomy is roomy for a rider that has not been simulated.
+func (c *Carriage) likelyRoomy(r *Rider, limit uint64) bool {
+	return c.roomy(&Passage{Rider: r, Uses: c.UsualUse}, limit+c.UsualAlone)
 }

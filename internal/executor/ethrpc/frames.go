@@ -22,7 +22,7 @@ const (
 	// framesGas is go-ethereum's usual cap. An endpoint that refuses or cuts so much is asked for half, which ends with each run by itself.
 	framesGas = 50_000_000
 	// framesUnit is the gas in which that is measured, and frameGas is ample for what Frames.sol spends on a run, with its bytes.
-	framesUnit, frameGas = 1_000_000, 20_000
+	framesUnit, frameGas = 1_000_000, 8_000
 )
 
 func isFrames(q *chain.Query) bool { return q.Carrier && q.Code != nil }
@@ -41,7 +41,7 @@ func (r *request) frames(q *chain.Query, at order.BlockRef) {
 }
 
 // needs returns the gas that a call must have left to give a run all of its own. Each of two calls on the way keeps a 64th.
-func needs(q *chain.Query) uint64 { return q.Gas + q.Gas/31 + frameGas }
+func needs(q *chain.Query) uint64 { return q.Gas + q.Gas/31 }
 
 // sharing returns, of the queries at some places, those that each call of at most so much gas is to answer.
 func sharing(queries []*chain.Query, places []int, most uint64) (calls [][]int) {
@@ -77,7 +77,7 @@ func inFrames(queries []*chain.Query, places []int, most uint64) *chain.Query {
 	frames := make([]contracts.Frame, len(places))
 	for k, i := range places {
 		q := queries[i]
-		frames[k] = contracts.Frame{Gas: q.Gas - min(chain.IntrinsicGas(q.Call.Data), q.Gas), Value: q.Call.Value, Carrier: q.Call.Data}
+		frames[k] = contracts.Frame{Gas: q.Gas - min(chain.IntrinsicGas(q.Call.Data), q.Gas), Value: q.Call.Value, Carrier: q.Call.Data, Stays: q.Warms}
 		if shared.Gas = min(shared.Gas+needs(q), most); q.Call.Value.Gt(&shared.Call.Value) {
 			shared.Call.Value = q.Call.Value
 		}

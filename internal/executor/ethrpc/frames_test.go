@@ -34,6 +34,35 @@ func nosyVenue() []byte {
 	return p.Push(len(sights) * common.HashLength).Push(0).Op(vm.REVERT).Bytes()
 }
 
+func TestARunThatWarmsSparesTheNextOnesNoMoreThanItUses(t *testing.T) {
+	guard, keeper, view := common.Address{0x9d}, common.Address{0xee}, common.Address{0x7e}
+	reads := program.New()
+	for slot := range 20 {
+		reads.Push(slot).Op(vm.SLOAD, vm.POP)
+	}
+	client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, gethtest.Options{Funded: []common.Address{keeper}, Contracts: types.GenesisAlloc{
+		guard: {Code: contracts.Second.GuardCode(), Storage: map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}}}, view: {Code: reads.Return(0, 32).Bytes()},
+	}}).URL)
+	var queries []chain.Query
+	for i, ticket := range []uint32{1, 2, 1, 1} {
+		m := contracts.Member{Mark: contracts.Mark{1}, Ticket: contracts.Ticket{Number: ticket}, Until: math.MaxUint32, Call: contracts.Call{To: view, Gas: 100_000}}
+		if ticket == 2 {
+			m.Conditions, m.Call.To = []contracts.Condition{{Call: m.Call, Accepts: contracts.Equal}}, contracts.LensAddress
+		}
+		data := must.Get((&contracts.Carrier{Layout: contracts.Second, Members: []contracts.Member{m}}).Encode())
+		queries = append(queries, chain.Query{Kind: chain.Call, Carrier: true, From: keeper, Call: order.Call{To: guard, Data: data}, Gas: params.MaxTxGas, Joins: i > 0, Warms: ticket == 2})
+	}
+	var used []uint64
+	for _, answer := range client.Read(t.Context(), client.headAt(t, 0).BlockRef, queries) {
+		if report := must.Get(contracts.ReportsOfCall(answer.Data))[0]; report.Outcome == contracts.Succeeded {
+			used = append(used, report.GasUsed)
+		}
+	}
+	if len(used) != 4 || used[2] != used[3] || used[2] > used[0]/4 || used[2]+used[1] < used[0] {
+		t.Errorf("cold, to warm and twice warm, they use %v", used)
+	}
+}
+
 func TestRunsThatShareACallGiveTheRecordsThatEachDoesApart(t *testing.T) {
 	guard, keeper, poor, venue, burner := common.Address{0x9d}, common.Address{0xee}, common.Address{0xef}, common.Address{0x7e}, common.Address{0x7f}
 	type scene struct {

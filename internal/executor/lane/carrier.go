@@ -31,7 +31,7 @@ const (
 	// dearestSlot bounds what an endpoint can make us believe of a storage slot.
 	dearestSlot = 200_000
 	// These stand for what a member takes in company and alone, until the lane has signed a carrier.
-	guessedUse, guessedAlone = 170_000, 330_000
+	guessedUse, guessedAlone = 165_000, 260_000
 )
 
 // carriage returns the terms of the carriers that are checked on a head.
@@ -88,7 +88,7 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 	sizes := b.Carriers[:min(room, len(b.Carriers))]
 	j := l.beginIntake(b, b.Items, len(sizes))
 	c := &carrying{Lane: l, job: j, batch: b, terms: l.suppliedCarriage(&j.head, &b.fetching), funds: l.spare()}
-	j.carrying = c
+	j.carrying, c.terms.Deal = c, b.Deal
 	if c.terms.Manifest.Layout == guards.First && b.Version >= guards.LayoutsFrom {
 		c.terms.Manifest.Layout = guards.FirstOpened
 	}

@@ -98,9 +98,9 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 func (g *guarding) noteUses(members []check.Passage) {
 	var together, alone uint64
 	for i := range members {
-		together, alone = together+members[i].Uses, alone+max(members[i].Uses, members[i].UsesAlone)
+		together, alone = together+members[i].Uses, alone+max(members[i].Uses, members[i].RanAlone)
 	}
-	usual := func(sum uint64) uint64 { return (sum + sum/16) / uint64(len(members)) }
+	usual := func(sum uint64) uint64 { return (sum + sum/32) / uint64(len(members)) }
 	g.usualUse, g.usualAlone = usual(together), usual(alone)
 }
 

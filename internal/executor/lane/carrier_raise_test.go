@@ -197,7 +197,7 @@ func TestEachMemberWithoutALimitRunsAloneAndAllRunsMayShareACall(t *testing.T) {
 			specs = append(specs, with(r.spec(0, "trade", i, 1), payingAtMost(params.Ether*uint64(i%10/9))))
 		}
 		specs[1].Call.Value.SetUint64(c.value)
-		if signed := r.carry(specs...); len(signed) != len(specs) || len(r.signed) != 1 || r.carried != 2+40 || calls != c.calls {
+		if signed := r.carry(specs...); len(signed) != len(specs) || len(r.signed) != 1 || r.carried != 2+40+1 || calls != c.calls { // One run warms storage.
 			t.Errorf("%+v: it signed %d in %d carriers, after %d runs in %d calls", c, len(signed), len(r.signed), r.carried, calls)
 		}
 	}

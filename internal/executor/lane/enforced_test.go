@@ -29,7 +29,8 @@ func (r *guardRig) servePrices() {
 }
 
 // Each condition reads storage that its call goes on to use, which a run with both would find warm.
-func TestEnforcedConditionsChangeNoByteAndNoGasOfWhatIsSigned(t *testing.T) {
+// They may warm it for the runs alone, whose raises then have what that took.
+func TestEnforcedConditionsChangeNothingOfWhatIsSignedButItsRaises(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
 		signed := func(enforces bool) []wire.Unsigned {
@@ -45,7 +46,17 @@ func TestEnforcedConditionsChangeNoByteAndNoGasOfWhatIsSigned(t *testing.T) {
 			v.checkUntilSigned(specs)
 			return v.signed
 		}
-		alike := func(a, b wire.Unsigned) bool { return bytes.Equal(a.Call.Data, b.Call.Data) && a.Fees == b.Fees }
+		alike := func(with, without wire.Unsigned) bool {
+			const threeViews = 20_000
+			carrier, gas := must.Get(guards.DecodeCarrier(with.Call.Data)), with.Fees.Gas-without.Fees.Gas
+			for i, m := range without.Manifest.Members {
+				more := with.Manifest.Members[i].Raise - m.Raise
+				if carrier.Members[i].Call.Gas -= more; more > threeViews {
+					return false
+				}
+			}
+			return bytes.Equal(must.Get(carrier.Encode()), without.Call.Data) && gas <= threeViews
+		}
 		if with, without := signed(true), signed(false); len(with) == 0 || !slices.EqualFunc(with, without, alike) {
 			t.Errorf("seed %d: it signed %+v with them, and %+v without", seed, with, without)
 		}
@@ -58,7 +69,7 @@ func TestAllOfACarriersEnforcedConditionsTakeOneSimulation(t *testing.T) {
 	for i := range int64(40) {
 		specs = append(specs, with(r.spec(0, "trade", 2+i, 1), func(s *order.Spec) { s.Trigger = new(enforced(r.cellIs(0))) }))
 	}
-	if signed := r.carry(specs...); len(signed) != len(specs) || r.carried != 3+len(specs)-1 { // All but the first also run alone.
+	if signed := r.carry(specs...); len(signed) != len(specs) || r.carried != 3+len(specs) { // Storage is warmed, and all but the first run alone.
 		t.Errorf("it signed %d after %d simulations", len(signed), r.carried)
 	}
 }

@@ -45,6 +45,8 @@ type carrying struct {
 	leftAt, wakeAt time.Duration
 	// mixed counts the batches that have had one of mixedSizes.
 	mixed int
+	// dealt is as in wire.Work.
+	dealt uint64
 	// last is the carrier that was last signed. The changes of its members follow its own.
 	last *order.Order
 	// receipts is what mined carriers have used, against what their members did in simulation.

@@ -16,7 +16,7 @@ const (
 	// gasWindowParts is into how many batches it is split at least.
 	gasWindowParts = 8
 	// coldCost is about how many times its gas in a carrier a member takes alone.
-	coldCost = 1.8
+	coldCost = 1.5
 	// baseMemory is over how many batches a least time is forgotten.
 	baseMemory = 64
 	// After gasPause in which no carrier was signed or late, it begins afresh.

@@ -303,8 +303,11 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	c.out, ln.room = c.out+len(b.items), 0
 	c.charge(b)
 	c.vanguard.handed(b)
+	if len(b.carriers) > 0 {
+		c.carrying.dealt++
+	}
 	s.host.Hand(&wire.Work{
-		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered,
+		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Deal: c.carrying.dealt,
 		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers, Version: s.ledger.Version(),
 	})
 	return b
