@@ -39,7 +39,7 @@ Five short soaks, of 4 to 10 minutes, lost and doubled nothing. **Three failed t
 
 ## Tests and judges that changed
 
-- **`TestASampleOfMixesIsClearedInTime` keeps the first guard for its mix behind a quota.** With the second, that seed takes 67.5 s, by [bug 571](bug-571-lines-at-ten-calls-a-second.md), which strikes about one run in 100 with either.
+- `TestASampleOfMixesIsClearedInTime` kept the first guard for its mix behind a quota, until that part of [bug 571](bug-571-lines-at-ten-calls-a-second.md) was fixed.
 - Two tests of unfired stops allow 25 and 30 s, where they allowed 5 to 10, since [the early no-op is gone](bug-479-early-noop-after-a-passing-failure.md).
 - The audit accepts a halving no-op that lost its race. The size tests compare with a second burst. A second reader found both sound.
 - The simulation counts no lost revert of an earlier revision against a later one. That matches the ledger, but has no planted violation, and the manual does not say it.

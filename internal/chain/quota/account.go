@@ -196,6 +196,9 @@ func (a *Account) Spend(kind Kind, units float64, now time.Time) (wait time.Dura
 	}
 	if a.Limited() { // A check that began before a cut must not silence an executor for long.
 		mostDebt := 2*a.rate(kind) + a.share.Limit/4
+		if kind == Follow || kind == Sweep { // These wait out their debts, and one request can be many seconds of a small quota.
+			mostDebt = max(mostDebt, units)
+		}
 		a.credit[purse(kind)] = max(a.credit[purse(kind)]-units, -mostDebt)
 	}
 	return 0
@@ -305,6 +308,9 @@ func (a *Account) sendWeight() float64 { return a.Plan.Weight("eth_sendRawTransa
 // use the same credit, and would be wasted if these waited.
 func (a *Account) Sends(wanted int, now time.Time) int {
 	granted := min(wanted, count(math.Ceil((a.Credit(Send, now)+a.overdraft())/a.sendWeight())))
+	if a.Limited() { // A provider never has the credit for much more at once.
+		granted = min(granted, max(count(a.share.Limit/2/a.sendWeight()), 1))
+	}
 	if granted < wanted {
 		a.Hold(Send, now)
 	}

@@ -208,8 +208,14 @@ func (e *estimate) judge(now time.Time) (next phase) {
 	p, flow := &e.episode, e.tally.through/now.Sub(e.since).Seconds()
 	if e.tally.refused > 0 && flow < e.found*(1+eased)/2 {
 		p.unexplained, p.tally = p.unexplained+1, p.tally.plus(e.tally)
+	} else if e.tally.refused > 0 {
+		e.foundAt = now // It has just been found again, and must not be outgrown by the time that easing ends.
 	}
 	if p.unexplained < mostUnexplained {
+		return easing
+	}
+	if p.tally.refusedShare() > mostBorne {
+		p.unexplained, p.tally, e.foundAt = 0, tally{}, now
 		return easing
 	}
 	e.borne, e.borneAt = p.tally.refusedShare()+borneMargin, now

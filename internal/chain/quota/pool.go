@@ -17,6 +17,8 @@ const (
 	absence = 2 * time.Second
 	// leastCalls is the lowest limit that is ever learnt, in calls of eth_call a second.
 	leastCalls = 1
+	// Under a limit of smallCalls, following a quick chain can take all that there is, and the floor of sends clears no line in time.
+	smallCalls = 64
 )
 
 // Pool is one endpoint's budget for a whole cluster.
@@ -67,7 +69,7 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 	}
 	if roundEnds || joins {
 		p.chooseLimit(now)
-		p.divide()
+		p.divide(now)
 	}
 	return wire.Share{ChainID: use.ChainID, Place: use.Place, Limit: p.limit, Learnt: p.learnt, Rates: m.rates, SignedWait: p.SignedWait(now)}
 }
@@ -113,8 +115,8 @@ func (m *member) want(kind Kind) float64 {
 	return m.use[kind]
 }
 
-// divide gives each kind its floor, and then the rest in order.
-func (p *Pool) divide() {
+// divide gives each kind its floor, and then the rest in order. Under a small limit, what is signed goes before following.
+func (p *Pool) divide(now time.Time) {
 	var wanted, assured [Kinds]float64
 	left := p.limit
 	for kind := range Kinds {
@@ -124,7 +126,11 @@ func (p *Pool) divide() {
 		assured[kind] = min(wanted[kind], floors[kind]*p.limit)
 		left -= assured[kind]
 	}
-	for kind := range Kinds {
+	served := [Kinds]Kind{Follow, Send, Urgent, Check, Heads, Sweep}
+	if p.limit < smallCalls*p.members[0].last.CallWeight && p.SignedWait(now) {
+		served[0], served[1] = Send, Follow
+	}
+	for _, kind := range served {
 		available := assured[kind] + left
 		given := min(wanted[kind], available)
 		left = available - given

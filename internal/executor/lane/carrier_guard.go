@@ -32,7 +32,12 @@ type guarding struct {
 	// read, unless zero, is the ID of the read that is out. The next begins at readAt.
 	read   uint64
 	readAt time.Duration
+	// retry is the wait after a read that settles nothing. It doubles behind a quota, which the lanes' repeats would otherwise use up.
+	retry time.Duration
 }
+
+// isRoutine reports whether nothing waits for the next read, and no check has cast doubt on the last.
+func (g *guarding) isRoutine() bool { return g.verified != (common.Address{}) && g.readAt != 0 }
 
 // stepGuard reads the guard's code, its list of keepers, and the price of the storage that its tickets fill. It also tries a refund,
 // with which the endpoints' caps on gas are tested, so that a warning comes before any order has to wait.
@@ -46,6 +51,9 @@ func (l *Lane) stepGuard() {
 		*g = guarding{address: l.cfg.Policy.Guard, layout: guards.Second}
 	}
 	if !l.cfg.Policy.HasGuard() || !l.abreast || g.read != 0 || l.now < g.readAt {
+		return
+	}
+	if g.isRoutine() && (l.lacksCredit() || l.line.Stuck(&l.view)) { // It would take the quota that a no-op needs.
 		return
 	}
 	refund := order.Call{To: g.address, Data: g.layout.Probe(guards.LeastProbeGas)}
@@ -73,7 +81,10 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	wrong := func(format string, args ...any) {
 		g.verified, g.trouble, g.readAt = common.Address{}, fmt.Sprintf(format, args...), l.now+wrongGuardRetry
 	}
-	switch g.read, g.readAt = 0, l.now+guardRetry; {
+	if g.retry = min(2*g.retry, l.unpaidPeriod()); g.retry == 0 || l.world.OrderTime() == 0 || settled(code) && settled(keeper) {
+		g.retry = guardRetry
+	}
+	switch g.read, g.readAt = 0, l.now+g.retry; {
 	case !settled(code):
 	case !code.Number.IsZero():
 		wrong("there is no code at the guard's address, %s", g.address)

@@ -231,7 +231,7 @@ func (l *Lane) look() {
 	v.Now, v.Wall, v.Head, v.Mined, v.Next = l.now, l.stamp.Wall, l.head, l.state.Mined, l.state.Next
 	v.Ceilings, v.Configured, v.MaxGas = rules.Ceilings.Lower(l.chain.Ceilings).Lower(l.state.Ceilings), rules.Ceilings, rules.MaxGas
 	v.Answering, v.Pending, v.ShowsPool = b.answering && l.abreast && l.stamped, b.pending, b.showsPool
-	v.TxGasCap = rules.TxGasCap
+	v.TxGasCap, v.Consumed = rules.TxGasCap, l.consumed()
 	v.Balance, v.Spare = saturated(&l.state.Balance), saturated(new(l.spare()))
 	v.Overdrawn = l.reserved.Gt(&l.state.Balance)
 	v.Share, v.Private, v.OnlySlow = l.share(), b.private, l.isOnlySlow()

@@ -142,15 +142,20 @@ func (l *Lane) outOfPatience(waited time.Duration) bool {
 	return waited >= min(mostPatience, l.cfg.Profile.MaxHeadAge)
 }
 
+// consumed is slot.View.Consumed.
+func (l *Lane) consumed() order.Nonce {
+	if r := &l.repair; r.consumedAt > l.view.Cursor {
+		return max(l.state.Mined, r.consumed)
+	}
+	return l.state.Mined
+}
+
 // review returns the slots that need a no-op and those that need a check, and whether any tip is to be raised.
 func (l *Lane) review() (noops, calls []repairCase, raise bool) {
-	r, from := &l.repair, l.state.Mined
+	r, from := &l.repair, l.consumed()
 	room := l.recheckRoom()
 	windowEnd := l.broadcast.firstDue + order.Nonce(l.broadcast.window)
 	sendsEnd := l.broadcast.firstDue + order.Nonce(min(l.broadcast.window, room))
-	if r.consumedAt > l.view.Cursor {
-		from = max(from, r.consumed)
-	}
 	for s := range l.unmined(from) {
 		if len(noops) == maxBatch {
 			break

@@ -159,7 +159,8 @@ func (l *Line) watchDebt(v *View) {
 	d, s := &l.debt, l.first
 	verb, attempts := Decide(s, l, v).Verb, len(s.Order.Attempts)
 	canBeDone := !s.Stopping() && s.Barred == nil && s.obstacle(v) == nil
-	owed := !v.Answering || verb == Cancel || canBeDone && (verb == Resend && (!s.Ignored || !s.isCall()) || verb == Replace)
+	isNeeded := verb == Cancel || canBeDone && (verb == Resend && (!s.Ignored || !s.isCall()) || verb == Replace)
+	owed := !v.Answering || isNeeded && s.Order.Nonce >= v.Consumed
 	switch {
 	case !owed || !d.owed || attempts != d.attempts:
 		d.paidAt = v.Now

@@ -38,7 +38,9 @@ type View struct {
 
 	// Mined is the lane's first open nonce, Next its next new one, and Ends one past its last slot of each priority.
 	Mined, Next order.Nonce
-	Ends        [order.Priorities]order.Nonce
+	// Consumed is Mined, or higher if blocks that the follower has yet to report have used more. Nothing is done for a slot below it.
+	Consumed order.Nonce
+	Ends     [order.Priorities]order.Nonce
 	// Answering means that nodes are answering sends.
 	Answering bool
 	// NoSigner means that every request for a signature has gone unanswered for some seconds.

@@ -35,7 +35,7 @@ var guardCodeHashes = [...]common.Hash{contracts.First: contracts.First.CodeHash
 
 // guardLayout gives the first guard to a quarter of the seeds, and to clusters that no other would serve.
 func (w *world) guardLayout() contracts.Layout {
-	if w.firstGuard || w.foundedAt != 0 || w.seed%4 == 3 {
+	if w.foundedAt != 0 || w.seed%4 == 3 {
 		return contracts.First
 	}
 	return contracts.Second

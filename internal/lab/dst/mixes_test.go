@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -222,11 +221,10 @@ func (m mix) world(seed uint64) *world {
 }
 
 // judge plays a mix to its end, however late, so that its figures are whole.
-func (m mix) judge(t *testing.T, firstGuard bool) {
+func (m mix) judge(t *testing.T) {
 	t.Helper()
 	var cost toll
 	w := m.world(*firstSeed)
-	w.firstGuard = firstGuard
 	failure := w.play(func() { m.play(w, &cost) })
 	verdict := "ok"
 	switch {
@@ -247,7 +245,7 @@ func judgeMixes(t *testing.T, mixes []mix) {
 	for _, m := range mixes {
 		t.Run(m.String(), func(t *testing.T) {
 			t.Parallel()
-			m.judge(t, false)
+			m.judge(t)
 		})
 	}
 }
@@ -268,18 +266,6 @@ func TestASampleOfMixesIsClearedInTime(t *testing.T) {
 		{quickTempo, oneStuck, 1, true, noTrouble, leaderDies},
 		{laggardTempo, twoStuck, 1, false, smallQuota, holderDies},
 	} {
-		m.judge(t, m.guarded && m.trouble == smallQuota) // With the second guard, that run shows bug 571.
-	}
-}
-
-// About one run in a hundred shows it, with either guard.
-func TestOpenBug571SixteenLinesAreClearedInTimeAt25CallsASecond(t *testing.T) {
-	knownbug.Rare(t, 571)
-	m := mix{slowTempo, sixteenStuck, keyRoom, true, smallQuota, nobodyDies}
-	for seed := uint64(1); seed <= 300 && !t.Failed(); seed++ {
-		w := m.world(seed)
-		if failure := w.play(func() { m.play(w, new(toll)) }); failure != "" || w.counts[string(lateLine)] > 0 {
-			t.Errorf("seed %d is late %.300s", seed, failure)
-		}
+		m.judge(t)
 	}
 }

@@ -8,26 +8,47 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-func TestOpenBug571LinesAreClearedInTimeAtTenCallsASecond(t *testing.T) {
-	knownbug.Expect(t, 571, "nonces are mined after")
-	behindProviders(t, 1e6, func(w *world, c *modelChain) {
-		const lanes, count = 4, 24
-		c.shunned = calls
-		specs := make([]*order.Spec, count)
-		for i := range specs {
-			specs[i] = w.newOrder(c, 0)
-			specs[i].Signer = new(keyAddress(i % lanes))
+// Bug 571.
+func TestLinesAreClearedInTimeAtTenCallsASecond(t *testing.T) {
+	for name, sendCalls := range map[string]int{"learnt": 0, "stated": sendCalls} {
+		t.Run(name, func(t *testing.T) {
+			behindProviders(t, 1e6, func(w *world, c *modelChain) { w.clearLinesAtTenCalls(c, sendCalls) })
+		})
+	}
+}
+
+func TestOpenBug571NoLineIsLateAtTenCallsASecondThatAreNotStated(t *testing.T) {
+	knownbug.Rare(t, 571)
+	sweep(t, 200, func(w *world) {
+		w.executorCount, w.keys = 8, maxKeys
+		w.addChain(publicPool, blockTime, 3, true)
+		w.found()
+		for _, n := range w.chains[0].nodes {
+			n.delay, n.quota = 40*time.Millisecond, &providerQuota{perSecond: 1e6}
 		}
-		began, before := w.now, minedNonces(c)
-		w.submit(specs...)
-		w.run(2 * time.Second)
-		for _, n := range c.nodes {
-			n.quota.perSecond = 10
-		}
-		inTime := w.until(gapLimit-(w.now-began), func() bool { return minedNonces(c)-before >= count })
-		require(inTime, "%d of %d nonces are mined after %s", minedNonces(c)-before, count, gapLimit)
-		c.shunned = nil
+		w.run(4 * time.Second)
+		w.clearLinesAtTenCalls(w.chains[0], 0)
 	})
+}
+
+// clearLinesAtTenCalls takes a sendCalls as providerQuota does.
+func (w *world) clearLinesAtTenCalls(c *modelChain, sendCalls int) {
+	const lanes, count = 4, 24
+	c.shunned = calls
+	specs := make([]*order.Spec, count)
+	for i := range specs {
+		specs[i] = w.newOrder(c, 0)
+		specs[i].Signer = new(keyAddress(i % lanes))
+	}
+	began, before := w.now, minedNonces(c)
+	w.submit(specs...)
+	w.run(2 * time.Second)
+	for _, n := range c.nodes {
+		n.quota.perSecond, n.quota.sendCalls = 10, sendCalls
+	}
+	inTime := w.until(gapLimit-(w.now-began), func() bool { return minedNonces(c)-before >= count })
+	require(inTime, "%d of %d nonces are mined after %s", minedNonces(c)-before, count, gapLimit)
+	c.shunned = nil
 }
 
 func minedNonces(c *modelChain) (sum int) {

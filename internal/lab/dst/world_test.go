@@ -96,8 +96,6 @@ type world struct {
 	enforces bool
 	// foundedAt, unless zero, is the ledger's version.
 	foundedAt uint8
-	// firstGuard gives the chains that guard, whatever the seed is.
-	firstGuard bool
 	// newKey, unless zero, is a key whose lanes do not start, as if it were yet to be added.
 	newKey common.Address
 	// unaccepted, unless zero, is a key whose earlier use no operator accepts unless a story does.
