@@ -1,19 +1,61 @@
-# Where the time goes when a region is lost at the peak
+# Urgent orders when a region is lost at the peak
 
-`R4` kills the leader's third of the nodes, slows the nearest provider to a tenth and replaces four blocks, all at once. **It was traced, and nothing was changed for it.** The runs are guarded, on Base with seed 3182555448, on four cores of a busy machine.
+`R4` kills the leader's third of the nodes, slows the nearest provider to a tenth and replaces four blocks, all at once. Its urgent p99 was 1.7 to 2.3 s, against a target of 1.5.
+Every batch, read, send and RPC request was logged. Runs are guarded, each on four cores of a busy machine.
 
-Three runs had a p99 of 14.1, 14.1 and 12.1 s, where `R2` takes about 11.2 s and the target adds 2 s. In the first, the urgent p99 was 2.0 s against a target of 1.5. The other two were traced, in ms from the kill:
+## Where the time went
 
-| Event | Slow run | Quick run |
+The slowest orders were those of the lost blocks. They were sent again about a second after the reorg, since the two sound providers were refusing calls by then. Each has 10,000 units a second, and as many saved up. One took 18,000 in that second:
+
+| Spent on | Units | Why | Change |
+|---|---|---|---|
+| Reads of the guard | 6,000 | Every lane began afresh. Each read was made twice on both providers, since an executor that had timed no request hedged after 25 ms. | A lane keeps what it has learnt. No try is slow before twice its endpoint's round trip. |
+| Pending nonces | 2,100 | A new lane repeated its first read every 25 ms. | It waits three round trips. |
+| Receipts | 3,500, and up to 9,000 | The blocks behind the fork were read four at a time, and then all again to be confirmed. | They are read at once. They are kept as soon as any endpoint has shown a quota. |
+
+Three more waits stood in the same path.
+
+- The new leader waited 200 ms for a follower that was dead. It now waits 50 ms, since the old follower starts as much afresh as another.
+- An undone carrier waited 150 to 200 ms for a recheck that read only its nonce. Its first send by each holder now goes without. One with an enforced condition is still checked.
+- The send then went to the slowed provider, for 600 ms.
+
+**The slowed provider cost orders for as long as it lasted.** Half its replies took 30 ms, so it stayed the quickest, and led checks. Both others had agreed after 160 ms, but only the leader's reply has the canary. The hedge came after 390 ms, so the write was stale, and twice that made 2.3 s.
+A leader that a seconder has passed is now relieved 50 ms later. An endpoint with two of its last eight reads over `max_check_age` neither leads nor gets sends, and nor does one get sends for 3 s after a refusal.
+
+## What is kept through an election
+
+A lane keeps its verdict on the guard, the price of a storage slot, and how long sends and signatures take. None of that comes from the journal or the leader. Each fact keeps the time at which it is read again, so a new lease believes only what the old one would have believed at that moment.
+Another guard in the file ends it, and so does a carrier's check that reverts, as before.
+
+Nonces are not kept. A new leader may have another journal, and comparing them is what finds that.
+
+## What each step gained
+
+Urgent p99 in seconds. The changes within a step were not run apart.
+
+| Seed | Chain | Before | Lanes keep, and hedges wait | All |
+|---|---|---|---|---|
+| 3560188204 | Base | 2.05 | 2.17 | 1.07 |
+| | Arbitrum | 2.08, 2.56 | 1.30 | 1.28 |
+| 402917733 | Base | 2.26 | | 1.46 |
+| | Arbitrum | 1.66 | | 1.39 |
+| 1709442861 | Base | 2.27 | | 1.09 |
+| | Arbitrum | 0.83 | | 1.30 |
+
+The figure turns on which carriers the reorg drops, so one pair of runs says little. Each fault by itself, afterwards, in one run on Base:
+
+| Fault | Urgent p99 | Slowest |
 |---|---|---|
-| A new leader leads. | 380 | 40 |
-| The chain has a follower. | 420 | 260 |
-| The first batch goes out, once the follower has passed the reorg and compared the nonces. | 1,500 | 530 |
-| The first order is signed. | 1,870 | 1,240 |
+| The leader's region | 0.70 | 1.30 |
+| A third of the executors, with their carriers in flight | 0.70 | 0.83 |
+| The brown-out | 0.84 | 0.90 |
+| The reorg | 0.92 | 1.28 |
 
-Two things take the time.
+## The floor
 
-- **The slow provider is still the nearest.** In the quick run the follower's first two reports took 270 and 470 ms, where later ones took 80 to 260. The first check ran out of time. An executor first warned of that provider after 1.5 to 2 s.
-- **Every lane starts afresh, on all three providers.** In the slow run the second after the kill had 232 reads of nonces, 60 of code, 376 calls and 34 blocks' receipts, while no order was checked. The two sound providers then refused calls too, and the first checks took 370 to 520 ms.
+An urgent order lands after about 0.5 s. Four blocks are 0.8 s on Base and 1 s on Arbitrum, so the oldest that a reorg drops has used 1.3 to 1.5 s before anyone can know. **Some runs will still miss.**
+Only the ledger reopens a slot. A lane sees the fork about 0.4 s sooner, but a new lease does not have the mined transactions, and does not know what else was undone.
 
-**What to try.** An executor could keep what it has verified of the guard, and of its lanes' nonces, through an election in which it keeps the lane. That needs an argument that nothing which it skips can have changed, and none was made.
+On Ethereum the four blocks hold the whole cascade so far. Its first urgent orders are 24 s old by then, so the target of two blocks cannot be met, and nor can that on gaps. One run had a p99 of 35 s.
+It also showed a fault. Once the reserved lane's 16 slots were full, urgent orders went to every other lane in turn. Each raised the tip of the backlog ahead of it, until all paid the same.
+They now share one more lane, and a lane whose slow slot a reorg has reopened no longer counts as clear. That run then had 33 s, all of it in the lost blocks.

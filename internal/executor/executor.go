@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/api"
 	"github.com/kestrel-perps/kestrel/internal/executor/ethrpc"
+	"github.com/kestrel-perps/kestrel/internal/executor/lane"
 	"github.com/kestrel-perps/kestrel/internal/executor/sources"
 	"github.com/kestrel-perps/kestrel/internal/executor/tokens"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
@@ -57,6 +58,8 @@ type executor struct {
 	mu        sync.RWMutex
 	lanes     map[order.LaneID]*heldLane
 	followers map[followerID]*follower
+	// learnt is from the last lease that has ended here on each lane.
+	learnt map[order.LaneID]*lane.Learnt
 }
 
 type chainLink struct {
@@ -77,7 +80,7 @@ func Run(ctx context.Context, node *config.Node) error {
 	e := &executor{
 		node: node, life: life, began: time.Now().Add(-time.Second), changed: make(chan struct{}, 1),
 		chains: map[uint64]*chainLink{}, stamps: make([]atomic.Pointer[heardStamp], node.Cluster.Shards),
-		lanes: map[order.LaneID]*heldLane{}, followers: map[followerID]*follower{},
+		lanes: map[order.LaneID]*heldLane{}, followers: map[followerID]*follower{}, learnt: map[order.LaneID]*lane.Learnt{},
 	}
 	registry := ops.NewRegistry()
 	e.unreadable = newUnreadableGauge(registry)
@@ -207,10 +210,9 @@ func (e *executor) fromLeader(shard int, m *wire.Message) {
 func (e *executor) dropLeases(shard int) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	for id, held := range e.lanes {
+	for _, held := range e.lanes {
 		if held.shard == shard {
-			held.stop()
-			delete(e.lanes, id)
+			e.dropLane(held)
 		}
 	}
 	for id, f := range e.followers {

@@ -66,8 +66,7 @@ func (e *executor) takeLane(shard int, m *wire.LaneState) {
 	defer e.mu.Unlock()
 	id := m.Lane.ID
 	if former := e.lanes[id]; former != nil {
-		former.stop()
-		delete(e.lanes, id)
+		e.dropLane(former)
 	}
 	link := e.chains[id.ChainID]
 	if m.Lane.Holder != e.node.Name || link == nil {
@@ -76,6 +75,7 @@ func (e *executor) takeLane(shard int, m *wire.LaneState) {
 	e.node.Log.Info("holding lane", "lane", id, "epoch", m.Lane.Epoch, "unmined", m.Lane.Unmined())
 	held := &heldLane{executor: e, id: id, epoch: m.Lane.Epoch, shard: shard, chain: link}
 	held.core = lane.New(lane.Config{Profile: link.config.Profile, Policy: &e.node.Current().Chain(id.ChainID).Policy, MaxCheckAge: e.node.Cluster.Tuning.MaxCheckAge}, held)
+	held.core.Recall(e.learnt[id], e.now())
 	held.timer = time.AfterFunc(time.Hour, func() { held.do(func(time.Duration) {}) })
 	e.lanes[id] = held
 	held.do(func(now time.Duration) { held.core.State(m, now) })
@@ -91,11 +91,13 @@ func (h *heldLane) do(event func(now time.Duration)) {
 	}
 }
 
-func (h *heldLane) stop() {
+// dropLane needs the executor's lock.
+func (e *executor) dropLane(h *heldLane) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.stopped = true
+	h.stopped, e.learnt[h.id] = true, h.core.Learnt()
 	h.timer.Stop()
+	delete(e.lanes, h.id)
 }
 
 func (e *executor) refused(refusal *wire.Refusal) {

@@ -49,6 +49,12 @@ func (s *Set) stranded(e *Endpoint, now time.Time) bool {
 		!slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && w.counts() && w.highest.BlockRef == e.highest.BlockRef })
 }
 
+// erratic reports whether two of an endpoint's latest reads took longer than any check may. It can be the quickest in between.
+func (s *Set) erratic(e *Endpoint) bool {
+	times := &e.records[Queries].times
+	return s.checkLimit != 0 && times.count > 1 && times.high() > s.checkLimit*4/3
+}
+
 // alwaysTooSlow reports whether even the endpoint's polls, or all of its latest reads, took longer than a limit.
 func (e *Endpoint) alwaysTooSlow(limit time.Duration) bool {
 	return limit != 0 && max(e.records[Queries].times.least(), e.roundTrip()) > limit

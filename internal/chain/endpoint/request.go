@@ -259,7 +259,8 @@ func (r *Request) lead(now time.Time) {
 	}
 	e := r.set.all.best(func(e *Endpoint) bool { return r.mayAsk(e, true, now) }, func(a, b *Endpoint) int {
 		return cmp.Or(falseFirst(a != r.inTurn, b != r.inTurn), cmp.Compare(a.State(r.subject, now), b.State(r.subject, now)),
-			falseFirst(a.Budget.refuses(now), b.Budget.refuses(now)), falseFirst(a.overtaken, b.overtaken), cmp.Compare(a.pace(r.subject), b.pace(r.subject)))
+			falseFirst(a.Budget.refuses(now), b.Budget.refuses(now)), falseFirst(r.set.erratic(a), r.set.erratic(b)),
+			falseFirst(a.overtaken, b.overtaken), cmp.Compare(a.pace(r.subject), b.pace(r.subject)))
 	})
 	if e == nil {
 		return
@@ -272,7 +273,7 @@ func (r *Request) lead(now time.Time) {
 	// Leaving a bad endpoint for a good one is not overload.
 	good := func(e *Endpoint) bool { return e.State(r.subject, now) == Sound && !e.overtaken }
 	if policy := &r.set.hedges[r.subject]; last != nil && !relieves && (good(last.Endpoint) || !good(e)) {
-		delay := policy.Delay(r.units)
+		delay := r.hedgeDelay(last)
 		if slow := last.began.Add(delay); now.Before(slow) {
 			r.wakeAt(slow, now)
 			return
@@ -287,7 +288,19 @@ func (r *Request) lead(now time.Time) {
 	if last != nil {
 		r.set.doubt(now)
 	}
-	r.wakeAt(now.Add(r.set.hedges[r.subject].Delay(r.units)), now)
+	r.wakeAt(now.Add(r.hedgeDelay(r.starting[0])), now)
+}
+
+// hedgeDelay returns how long a try that leads may take. Other endpoints may have taught the policy, or none, so that is never less
+// than its own needs for a poll. But one that a seconder has passed is slow at once: only a canary is missing then.
+func (r *Request) hedgeDelay(lead *Try) time.Duration {
+	delay := max(r.set.hedges[r.subject].Delay(r.units), 2*lead.records[Heads].times.least())
+	for _, t := range r.tries {
+		if !t.running && t.result == Answered && !t.Leads && !t.began.Before(lead.began) {
+			delay = min(delay, t.ended.Sub(t.began)+near)
+		}
+	}
+	return delay
 }
 
 // holdsBack reports whether a heavy request must not be hedged yet.

@@ -18,6 +18,8 @@ const (
 	probesPerExam = 8
 	// An endpoint that has lost maxLost sends in a row is avoided, and shown, for lossLasts.
 	maxLost, lossLasts = 2, 30 * time.Second
+	// For refusalAils after an endpoint has refused a call for its rate, sends prefer one that has not.
+	refusalAils = 3 * time.Second
 	// maxStarved is the longest that other signers may take all of the budgets.
 	maxStarved = 2 * time.Second
 )
@@ -95,7 +97,7 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 	untried := func(e *Endpoint) bool { return !slices.Contains(tried, e) }
 	bestBut := func(bar *Endpoint) *Endpoint {
 		return s.all.best(func(e *Endpoint) bool { return e != bar && untried(e) }, func(a, b *Endpoint) int {
-			return cmp.Or(falseFirst(bad(a), bad(b)), cmp.Compare(a.lost, b.lost), cmp.Compare(a.roundTrip(), b.roundTrip()))
+			return cmp.Or(falseFirst(bad(a), bad(b)), cmp.Compare(a.lost, b.lost), falseFirst(s.ails(a, now), s.ails(b, now)), cmp.Compare(a.roundTrip(), b.roundTrip()))
 		})
 	}
 	e, other := bestBut(nil), bestBut(r.home)
@@ -108,7 +110,7 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		leastUsed := s.all.best(func(e *Endpoint) bool { return !bad(e) }, func(a, b *Endpoint) int { return a.homedAt.Compare(b.homedAt) })
 		*r, leastUsed.homedAt = route{home: leastUsed, last: r.last, mined: r.mined}, now
 	case !slices.Contains(s.all, r.home) || !r.home.counts(),
-		!bad(e) && (bad(r.home) || e.lost <= r.home.lost && r.home.roundTrip() > 3*e.roundTrip()+near && r.left == nil && !spreads):
+		!bad(e) && (bad(r.home) || e.lost <= r.home.lost && r.left == nil && !spreads && s.isFarBetter(e, r.home, now)):
 		*r = route{home: e, last: r.last, mined: r.mined}
 	case other == nil || nonces.empty() || nonces.From < max(r.given.From, r.mined) || nonces.From >= r.given.To: // It repeats nothing.
 	case now.Sub(r.movedAt) < s.trial() && r.leftAt >= r.mined: // A bump may follow a resend at once.
@@ -146,6 +148,18 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 	}
 	r.last, r.fled = e, fled
 	return e
+}
+
+func (s *Set) ails(e *Endpoint, now time.Time) bool {
+	return s.erratic(e) || now.Sub(e.Budget.refused) < refusalAils
+}
+
+// isFarBetter reports whether an endpoint is worth leaving a sound home for.
+func (s *Set) isFarBetter(e, home *Endpoint, now time.Time) bool {
+	if s.ails(e, now) != s.ails(home, now) {
+		return s.ails(home, now)
+	}
+	return home.roundTrip() > 3*e.roundTrip()+near
 }
 
 // nextAfter goes round the list from an endpoint, and returns the first other that is not passed over, or nil.

@@ -153,7 +153,7 @@ func (s scanner) scanAll(ctx context.Context, outlines []outline) ([]endpoint.Bl
 	s.choosePicked(outlines)
 	found, errs := make([]scan, len(outlines)), make([]error, len(outlines))
 	var scans errgroup.Group
-	scans.SetLimit(maxParallel / 4) // Receipts are large.
+	scans.SetLimit(maxParallel) // Receipts are large, but maxScanned bounds them all.
 	for i, o := range outlines {
 		scans.Go(func() error {
 			found[i], errs[i] = s.scanOnce(ctx, o)

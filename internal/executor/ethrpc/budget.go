@@ -76,6 +76,13 @@ func (c *Client) isRationed(e *remote) (rationed bool) {
 	return rationed
 }
 
+func (c *Client) anyRationed() (rationed bool) {
+	c.locked(func(now time.Time) {
+		rationed = slices.ContainsFunc(c.remotes, func(e *remote) bool { return e.Budget.Rationed(now) })
+	})
+	return rationed
+}
+
 // weigh needs the lock.
 func (e *remote) weigh(methods []string) (units float64) {
 	for _, method := range methods {

@@ -13,8 +13,9 @@ import (
 // scansLast is how long an endpoint is held to the receipts that it gave. A wrong answer stands for as long.
 const scansLast = 10 * time.Second
 
-// keptScans are what a rationed endpoint has lately given for blocks. Receipts are the dearest call, and a block is
-// read again to be confirmed, and whenever one before it in a range was refused. That would use up the quota.
+// keptScans are what an endpoint has lately given for blocks. Receipts are the dearest call, and a block is read again to be
+// confirmed, and whenever one before it in a range was refused. That would use up a quota. They are kept once any endpoint
+// has shown one, since the others then bear its load, and are likely to have one too.
 type keptScans struct {
 	mu    sync.Mutex
 	scans map[common.Hash]keptScan
@@ -26,7 +27,7 @@ type keptScan struct {
 	at      time.Time
 }
 
-// scanOnce is scan, but does not ask a rationed endpoint again for what it has given.
+// scanOnce is scan, but does not ask an endpoint again for what is kept.
 func (s scanner) scanOnce(ctx context.Context, o outline) (scan, error) {
 	kept := &s.e.kept
 	kept.mu.Lock()
@@ -38,7 +39,7 @@ func (s scanner) scanOnce(ctx context.Context, o outline) (scan, error) {
 		return before.scan, nil
 	}
 	found, err := s.scanOrPick(ctx, o)
-	if err == nil && s.isRationed(s.e) {
+	if err == nil && s.anyRationed() {
 		kept.mu.Lock()
 		defer kept.mu.Unlock()
 		if kept.scans == nil {

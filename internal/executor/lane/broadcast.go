@@ -140,7 +140,14 @@ func (l *Lane) sendable(s *openSlot) bool {
 	}
 	recent := s.checkedAt != 0 && l.now-s.checkedAt < lifetime
 	unchanged := l.current && l.stamped && s.checkedOn == l.head.BlockRef && !s.newestAlone && s.Order.InTime(l.stamp.Interval())
-	return !s.Stopping() && !l.stranded(s) && (recent || unchanged) && l.stillOnBranch(s)
+	return !s.Stopping() && !l.stranded(s) && (recent || unchanged || l.skipsRecheck(s)) && l.stillOnBranch(s)
+}
+
+// skipsRecheck reports whether a slot that a reorg or a new lease has brought may go out at once. The guard reads all of such a carrier's
+// conditions, so its recheck would only show whether the nonce is used, which the reply to a send does too.
+func (l *Lane) skipsRecheck(s *openSlot) bool {
+	o := s.Order
+	return s.offeredAt == 0 && o.IsCarrier() && o.Manifest.EnforcedReading == nil && l.current && l.stamped && o.InTime(l.stamp.Interval())
 }
 
 // stepBroadcast keeps one send in flight, in nonce order, since nodes drop what arrives far ahead.
@@ -199,10 +206,10 @@ func (b *broadcast) awaitsProbe(now time.Duration) bool {
 }
 
 // sendPatience returns how long a send may take before it is repeated. A large one is dear to repeat, and may have gone to a more
-// distant endpoint than the last.
+// distant endpoint than the last. The first has no last to go by.
 func (l *Lane) sendPatience(count int) time.Duration {
 	patience := l.broadcast.hedge.Delay(count)
-	if count > gapWindow {
+	if count > gapWindow || l.broadcast.hedge.RoundTrip() == 0 {
 		patience = max(patience, 3*l.world.RoundTrip())
 	}
 	return patience

@@ -40,6 +40,7 @@ type executor struct {
 	// lanes is indexed as world.lanes, and followers as world.chains.
 	lanes     []*heldLane
 	followers []*follower
+	learnt    map[int]*lane.Learnt
 }
 
 type signerLink struct {
@@ -51,7 +52,7 @@ type signerLink struct {
 
 func (h *executorHost) bootExecutor(p *process) {
 	w := h.w
-	e := &executor{process: p, lanes: make([]*heldLane, len(w.lanes)), followers: make([]*follower, len(w.chains))}
+	e := &executor{process: p, lanes: make([]*heldLane, len(w.lanes)), followers: make([]*follower, len(w.chains)), learnt: map[int]*lane.Learnt{}}
 	h.running, e.store = e, newLeaderLink(p, e.fromLeader)
 	for _, i := range w.rand.Perm(len(w.signers)) {
 		e.connectSigner(w.signers[i])
@@ -111,7 +112,9 @@ func (e *executor) fromLeader(m *wire.Message) {
 	e.carryNews(m)
 	switch e.heardAt = e.w.now; {
 	case m.Leader != nil:
-		clear(e.lanes)
+		for index := range e.lanes {
+			e.dropLane(index)
+		}
 		clear(e.followers)
 		e.stamp = nil
 		e.beat()
@@ -175,16 +178,23 @@ func (e *executor) lane(id order.LaneID, epoch order.Epoch) *heldLane {
 	return nil
 }
 
+func (e *executor) dropLane(index int) {
+	if held := e.lanes[index]; held != nil {
+		e.lanes[index], e.learnt[index] = nil, held.core.Learnt()
+	}
+}
+
 func (e *executor) laneState(m *wire.LaneState) {
 	w, id := e.w, m.Lane.ID
 	held := e.lane(id, m.Lane.Epoch)
 	if held == nil {
 		index := slices.Index(w.lanes, id)
-		if e.lanes[index] = nil; m.Lane.Holder != e.Name {
+		if e.dropLane(index); m.Lane.Holder != e.Name {
 			return
 		}
 		held = &heldLane{rpcClient: e.chains[w.chain(id.ChainID).index], executor: e, index: index, epoch: m.Lane.Epoch, reads: map[read]time.Duration{}, given: map[order.ID]*order.Spec{}}
 		held.core = lane.New(lane.Config{Profile: held.chain.Profile, Policy: e.rules(id.ChainID, &w.policy), MaxCheckAge: w.tuning.MaxCheckAge}, held)
+		held.core.Recall(e.learnt[index], e.monotonic())
 		held.alarm = alarm{owner: e.process, ring: func() { held.step(func(time.Duration) {}) }}
 		e.lanes[index] = held
 	}

@@ -215,6 +215,7 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 		return fingerprint(b, q, func(nonce order.Nonce) order.Nonce { return nonce })
 	case chain.Codeless: // Every address that the model's orders call is a contract.
 		if q.Call.To == guard {
+			c.w.counts[guardReads]++
 			return chain.Answer{Status: chain.Answered, Data: guardCodeHashes[b.conditions.guard].Bytes()}
 		}
 		number = 0

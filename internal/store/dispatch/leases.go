@@ -218,7 +218,7 @@ func (l *Leader) reviewLeases() {
 func (l *Leader) review(ls *lease, fewest int) {
 	now, lease := l.now.Monotonic, l.cfg.Tuning.Lease
 	switch {
-	case ls.inherited && *ls.recorded != "" && now-l.began.Monotonic <= lease/2:
+	case ls.inherited && *ls.recorded != "" && now-l.began.Monotonic <= l.inheritedWait(ls):
 	case !l.alive(ls.holder) || ls.holder.beat.Leaving:
 		// A silent holder may only be starved of CPU, and is better than none.
 		mayReturn := ls.holder != nil && !ls.holder.closed && !ls.holder.beat.Leaving
@@ -244,6 +244,15 @@ func (l *Leader) review(ls *lease, fewest int) {
 			}
 		}
 	}
+}
+
+// inheritedWait returns how long a term's first holder is waited for. No order is signed until a chain has a follower,
+// and its last one starts as much afresh as any other would.
+func (l *Leader) inheritedWait(ls *lease) time.Duration {
+	if _, follows := ls.user.(*chainState); follows {
+		return l.cfg.Tuning.Lease / 8
+	}
+	return l.cfg.Tuning.Lease / 2
 }
 
 // grant proposes to move a lease to next, which may be nil.
