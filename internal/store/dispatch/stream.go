@@ -78,7 +78,7 @@ func (l *Leader) journal(write *wire.Journal) {
 		l.early.waiting = append(l.early.waiting, write)
 		return
 	}
-	write = l.withoutUnansweredBumps(named)
+	write = l.schedule.InTurn(ln.queue, l.withoutUnansweredBumps(named), l.now)
 	applied := l.schedule.Writing(ln.queue, write, l.now)
 	failpoint.Reach(failpoint.BeforePropose)
 	ln.proposed[write.Write%writesRemembered] = write.Write

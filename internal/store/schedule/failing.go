@@ -71,6 +71,7 @@ type failingLine struct {
 	count   uint64
 	streaks map[orderKind]streak
 	rebound rebound
+	mending mending
 }
 
 func newFailingLine() failingLine {
@@ -103,7 +104,7 @@ func (t *Ticket) doubt() doubt {
 func (t *Ticket) makesWay(room int) bool {
 	c := t.chain
 	scarce := c.ready()+c.sleeping[wire.ForLane] > room || c.failing.waiting.Len() > 0
-	return scarce && !t.let && t.failing()
+	return scarce && !t.let && t.failing() && !c.failing.mending.excuses(t)
 }
 
 func (s *Scheduler) awaitTurn(t *Ticket) {

@@ -266,10 +266,12 @@ func (s *Scheduler) giveTurn(f *filling, t *Ticket) bool {
 		f.tried++
 		return true
 	}
+	held, passing := len(f.items), t.state == ready && t != t.line().front()
 	goesOn := s.offer(f, t, true)
-	if t.state == inHand && t.guarded() {
+	if t.state == inHand && t.guarded() && !passing { // Its market's oldest would take the other stops' places.
 		s.bringFellows(f, t)
 	}
+	t.line().took(len(f.items)-held, passing)
 	return goesOn
 }
 

@@ -110,6 +110,16 @@ func (ln *Lane) signed(o *order.Order, gas float64, now time.Duration) {
 	}
 }
 
+// noteReopened looks for a slot that a reorg has undone. It may have been signed in an earlier term.
+func (s *Scheduler) noteReopened(old, o *order.Order) {
+	if old.Inclusion == nil || o.Inclusion != nil || !o.OwnsSlot() || o.Spec.Priority == order.Urgent {
+		return
+	}
+	if ln := s.Chain(o.Spec.ChainID).lane(o.Signer); ln != nil {
+		ln.slowUntil = max(ln.slowUntil, o.Nonce+1)
+	}
+}
+
 func (ln *Lane) forgetMined() {
 	for ; len(ln.expected) > 0 && ln.expected[0].nonce < ln.state.Mined; ln.expected = ln.expected[1:] {
 		ln.gas[ln.expected[0].priority] -= ln.expected[0].gas
@@ -138,17 +148,21 @@ func (ln *Lane) falters() bool {
 }
 
 // clear reports whether an urgent order would soon be taken, and have only its like ahead of it.
-func (ln *Lane) clear() bool {
-	if !ln.prompt() || ln.Health == wire.SlowChecks {
+func (ln *Lane) clear() bool { return ln.slowUntil <= ln.state.Mined && ln.hurried() }
+
+// hurried is clear, or has slower orders only ahead of an urgent one, whose tip they pay already. Urgent orders that
+// spread over all lanes would have the whole backlog pay that, and so have no lead over it.
+func (ln *Lane) hurried() bool {
+	if ln.slowUntil > ln.state.Mined && ln.slowUntil >= ln.state.Next || !ln.prompt() || ln.Health == wire.SlowChecks {
 		return false
 	}
 	if slices.ContainsFunc(ln.aside, func(b *batch) bool { return b.slow }) {
 		return false
 	}
 	if ln.batch != nil {
-		return ln.slowUntil <= ln.state.Mined && !ln.batch.slow
+		return !ln.batch.slow
 	}
-	return ln.slowUntil <= ln.state.Mined && ln.room > 0
+	return ln.room > 0
 }
 
 // prompt is false once a block has left out an urgent order that is the lane's first. Miners may be shunning it.
@@ -163,10 +177,10 @@ func (ln *Lane) urgentCanAvoid(has func(*Lane) bool) bool {
 	return !has(ln) && ln.chain.slotsFor(ln.chain.lines[order.Urgent].ready) <= ln.chain.roomWhere(has)
 }
 
-// urgentHasBetter reports whether the urgent orders fit in lanes that are prompt, or clear where that matters, while this one is not.
+// urgentHasBetter reports whether the urgent orders fit in lanes that are prompt, or clear or hurried where that matters, while this one is not.
 func (ln *Lane) urgentHasBetter() bool {
 	wantsClear := ln.chain.backlog || ln.chain.reserved != nil
-	return wantsClear && ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).prompt)
+	return wantsClear && (ln.urgentCanAvoid((*Lane).clear) || ln.urgentCanAvoid((*Lane).hurried)) || ln.urgentCanAvoid((*Lane).prompt)
 }
 
 // longerThanReserved reports whether an urgent order would wait behind far more here than in the lane that is kept for it,
@@ -205,7 +219,7 @@ func (s *Scheduler) free(ln *Lane) bool {
 // tags' lines, so they take turns with all that have not. Otherwise a flood that names its signers would get the whole budget.
 func (ln *Lane) next(p order.Priority) *Ticket {
 	c := ln.chain
-	front := c.lines[p].front()
+	front := c.lines[p].next()
 	t := ln.firstTied()
 	if t == nil || t.priority() != p {
 		return front

@@ -20,6 +20,9 @@ type line struct {
 	// several counts the tags that have more than one ready ticket.
 	several int
 	served  uint64
+	// stops holds those of turns whose first ticket is a stop, until it is found to be too old. So many may pass now.
+	stops  *btree.BTreeG[place]
+	passes int
 }
 
 // maxFloods is how many tags a newcomer may pass.
@@ -35,6 +38,8 @@ type tag struct {
 	rest  *btree.BTreeG[*Ticket]
 	ready int
 	turn  turn
+	// listed means that its line's stops hold it.
+	listed bool
 	// borrowed counts its coming turns that its orders have used early, to share a carrier.
 	borrowed int
 	// failingRounds has, for each doubt, the last round in which it has put an order among the failing.
@@ -89,7 +94,8 @@ type place struct {
 func (g *tag) place() place { return place{g.turn, g} }
 
 func newLine() line {
-	return line{tags: map[order.TagHash]*tag{}, turns: ledger.NewTree(func(a, b place) bool { return a.turn.before(b.turn) })}
+	sooner := func(a, b place) bool { return a.turn.before(b.turn) }
+	return line{tags: map[order.TagHash]*tag{}, turns: ledger.NewTree(sooner), stops: ledger.NewTree(sooner)}
 }
 
 // join counts a new ticket.
@@ -120,6 +126,7 @@ func (l *line) leave(t *Ticket) {
 // push makes a ticket ready. One that comes back gets its turn back.
 func (l *line) push(t *Ticket) {
 	g := t.tag
+	l.unlistStop(g)
 	if idle := g.ready == 0; idle || t.turn.before(g.turn) {
 		if !idle {
 			l.turns.Delete(g.place())
@@ -129,6 +136,7 @@ func (l *line) push(t *Ticket) {
 	}
 	l.ready++
 	g.add(t)
+	l.listStop(g)
 	if g.ready == 2 {
 		l.several++
 	}
@@ -137,7 +145,9 @@ func (l *line) push(t *Ticket) {
 func (l *line) remove(t *Ticket) {
 	g := t.tag
 	l.ready--
+	l.unlistStop(g)
 	g.remove(t)
+	l.listStop(g)
 	switch g.ready {
 	case 0:
 		l.turns.Delete(g.place())
@@ -182,6 +192,7 @@ func (l *line) serve(t *Ticket, now time.Duration) {
 	g := t.tag
 	t.turn = g.turn
 	if g.ready > 1 {
+		l.unlistStop(g)
 		l.turns.Delete(g.place())
 		l.served++
 		g.turn = turn{at: now, served: l.served}

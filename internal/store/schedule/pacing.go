@@ -146,6 +146,7 @@ type quarantine struct {
 func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
 	t.gotNoVerdict(s.now.Monotonic)
 	t.timesheet.fault = order.ByNoVerdict
+	t.chain.failing.mending.note(t, false)
 	if t.batched && batchSize > 1 && t.priority() != order.Urgent && t.lateInCompany < lateUnsplit {
 		t.lateInCompany++
 		s.enter(t, ready)

@@ -149,6 +149,7 @@ func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 	if r.playing = ln.state; work.Carriers != nil {
 		return r.carry(ln, work)
 	}
+	var write wire.Journal
 	for _, item := range work.Items {
 		if r.verdict != nil {
 			if verdict := r.verdict(item.Spec); verdict != nil {
@@ -157,6 +158,10 @@ func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 				continue
 			}
 		}
+		write.Txs = append(write.Txs, wire.Signed{Tx: wire.Unsigned{Kind: order.Original, Order: item.Order}})
+	}
+	for _, kept := range r.InTurn(ln, &write, r.clock).Txs {
+		item := kept.Tx
 		ln.state.Next++
 		r.change(item.Order, func(o *order.Order) {
 			o.State, o.Signer, o.Nonce = order.Sent, work.Lane.Signer, ln.state.Next-1

@@ -73,6 +73,7 @@ func (s *Scheduler) leave(f *filling, t *Ticket) bool {
 	if len(f.hidden) == maxHidden {
 		return false
 	}
+	t.line().unlistStop(t.tag)
 	_, hidden := t.line().turns.Delete(t.tag.place())
 	f.hidden = append(f.hidden, t)
 	return hidden
@@ -83,6 +84,7 @@ func (f *filling) unhide() {
 	for _, t := range f.hidden {
 		if t.tag.ready > 0 {
 			t.line().turns.Set(t.tag.place())
+			t.line().listStop(t.tag)
 		}
 	}
 	f.hidden = f.hidden[:0]

@@ -179,6 +179,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	if mined {
 		s.Chain(o.Spec.ChainID).mined(o, now.Monotonic)
 	}
+	s.noteReopened(old, o)
 	s.reviewDoomed(old, o)
 	s.groupsChanged(old, o)
 }

@@ -1,12 +1,14 @@
 package schedule
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -49,32 +51,46 @@ func TestASoundStopInABurstOfManyTagsWaitsForOneCheckOfEachAhead(t *testing.T) {
 	}
 }
 
-// Bug 212.
-func TestUrgentOrdersGoFirstAfterAnOutage(t *testing.T) { serveAfterAnOutage(t, 2*minBatch) } // Bug 416 lets those pass.
-
-func TestOpenBug416NoOrderPassesAnUrgentOneAfterAnOutage(t *testing.T) {
-	knownbug.Expect(t, 416, `\d+ normal orders passed, and 50 urgent ones are signed`)
-	serveAfterAnOutage(t, 0)
+// Bugs 212 and 416.
+func TestNoOrderPassesAnUrgentOneAfterAnOutage(t *testing.T) {
+	for _, lanes := range []int{1, 3} {
+		for outage := 400; outage < 410; outage++ {
+			r := newRig(lanes)
+			r.verdict = func(*order.Spec) *wire.Verdict { return new(wire.Verdict) }
+			r.flood("urgent", 50, order.Spec{Priority: order.Urgent})
+			r.flood("normal", 100, order.Spec{})
+			r.scarceRounds(outage)
+			r.verdict = nil
+			r.flood("new", 300, order.Spec{})
+			var signed []*order.Order
+			for range 150 {
+				r.queue.window = minBatch
+				signed = append(signed, r.rounds(1)...)
+			}
+			if at := slices.IndexFunc(signed, func(o *order.Order) bool { return o.Spec.Priority != order.Urgent }); at != 50 {
+				t.Errorf("%d lanes, %d rounds: the first normal order is signed after %d urgent ones, of 50", lanes, outage, at)
+			}
+		}
+	}
 }
 
-func serveAfterAnOutage(t *testing.T, mayPass int) {
-	r := newRig(1)
+func TestUrgentOrdersThatStaySilentAfterAnOutageHoldUpNoOthers(t *testing.T) {
+	r, checks := newRig(1), 0
 	r.verdict = func(*order.Spec) *wire.Verdict { return new(wire.Verdict) }
-	r.flood("urgent", 50, order.Spec{Priority: order.Urgent})
-	r.flood("normal", 100, order.Spec{})
-	r.scarceRounds(400)
-	urgent, passed := 0, 0
+	r.flood("urgent", 600, order.Spec{Priority: order.Urgent})
+	r.scarceRounds(600)
+	id := r.submit(order.Spec{Key: "sound"})
 	r.verdict = func(spec *order.Spec) *wire.Verdict {
-		if spec.Priority == order.Urgent {
-			urgent++
-		} else if urgent < 50 {
-			passed++
+		if checks++; spec.Key == "sound" {
+			return nil
 		}
-		return nil
+		return new(wire.Verdict)
 	}
-	r.flood("new", 300, order.Spec{})
-	if r.scarceRounds(150); urgent < 50 || passed > mayPass {
-		t.Errorf("%d normal orders passed, and %d urgent ones are signed", passed, urgent)
+	for r.orders[id].State != order.Sent && checks < 600 {
+		r.scarceRounds(1)
+	}
+	if checks > 2*cheapBatch {
+		t.Errorf("it took %d checks", checks)
 	}
 }
 
@@ -150,5 +166,35 @@ func TestIdleLanesTakeNoMoreFailingOrdersThanAQuotaSoonPaysFor(t *testing.T) {
 	before := r.queue.ready()
 	if !r.letIdle(r.queue) || r.queue.ready()-before > cheapBatch {
 		t.Errorf("%d more stand ahead of any new order", r.queue.ready()-before)
+	}
+}
+
+func TestUrgentOrdersThatOverflowTheirLaneShareOneMore(t *testing.T) {
+	r := newRig(5)
+	r.flood("f", 1000, order.Spec{})
+	r.sign()
+	used := map[common.Address]int{}
+	for i := range laneRoom + 4 {
+		r.submit(order.Spec{Key: fmt.Sprint("urgent-", i), Priority: order.Urgent})
+		for _, o := range r.sign() {
+			used[o.Signer]++
+		}
+	}
+	if len(used) != 2 {
+		t.Errorf("they went to the lanes %v", used)
+	}
+}
+
+func TestALaneIsNotClearBehindWhatAReorgHasUndoneOfAnEarlierTerm(t *testing.T) {
+	r := newRig(1)
+	id := r.submit(order.Spec{Key: "slow"})
+	r.sign()
+	r.change(id, func(o *order.Order) { o.State, o.Inclusion = order.Included, new(order.Inclusion) })
+	r.block(wire.Load{})
+	r.elect()
+	ln := r.queue.lanes[0]
+	ln.state.Mined--
+	if r.change(id, func(o *order.Order) { o.State, o.Inclusion = order.Sent, nil }); ln.clear() {
+		t.Error("it is clear")
 	}
 }

@@ -133,6 +133,7 @@ func (s *Scheduler) leftUnfaulted(t *Ticket) {
 		t.chain.failing.earn(mendedEarns)
 	}
 	s.gotThrough(t)
+	t.chain.failing.mending.note(t, true)
 	s.recallAhead(t)
 }
 
@@ -151,6 +152,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 	}
 	if isSilence(verdict) && !unpaid {
 		t.gotNoVerdict(s.now.Monotonic)
+		t.chain.failing.mending.note(t, false)
 	} else {
 		t.silence, t.keptOut = silence{}, verdict.Needs != 0
 	}
