@@ -102,7 +102,11 @@ func (x *watched) resolve(current bool, now time.Duration) {
 		open[b.class]++
 	}
 	for c := range classes {
-		for ; open[c] < manners[c].most && now >= x.ballotsFrom && len(w.unsent) < maxUnsent; open[c]++ {
+		most := manners[c].most
+		if c != urgent && open[urgent] == manners[urgent].most { // They share the endpoints' gas with it, and with the checks.
+			most = 1
+		}
+		for ; open[c] < most && now >= x.ballotsFrom && len(w.unsent) < maxUnsent; open[c]++ {
 			wants := x.wants.take(c, x.batch.size(maxBatch, now), at.Number, w.view.Head.Number)
 			if len(wants) == 0 {
 				break
