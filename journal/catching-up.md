@@ -50,3 +50,8 @@ A build of version 7 says nothing of fetching in its hello. To and from it, the 
 
 It is kept only while a member lacks it, which the leader tells the others four times a second. Keeping it always would also serve a store whose disk went back, but would double every disk for a rare case.
 Its bound is the size of the state, and half of the room that the disk would have without it. So it shrinks as the state grows into that room.
+
+## A question for separate machines
+
+On one machine a copy crosses no network, and a kill leaves the page cache whole. So two things are open. What does a copy cost the leader's orders when it fills a link?
+And does a power cut in the middle of one, on either side or on all, lose anything?

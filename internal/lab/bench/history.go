@@ -75,6 +75,10 @@ func (r *run) isReady(name string) func(context.Context) bool {
 	}
 }
 
+func (r *run) caughtUp(name string) func(context.Context) bool {
+	return func(ctx context.Context) bool { return r.isReady(name)(ctx) && r.whole(ctx) }
+}
+
 // stayAway stops a follower for the whole load. Before it returns, another restarts with all that it has kept.
 func stayAway(ctx context.Context, r *run, part *Part) error {
 	name, err := r.pickNode(ctx, follower)
@@ -85,27 +89,38 @@ func stayAway(ctx context.Context, r *run, part *Part) error {
 	if err := cmp.Or(r.local.Kill(name), load.Sleep(ctx, r.duration())); err != nil {
 		return err
 	}
-	other, err := r.pickNode(ctx, follower)
-	if err = cmp.Or(err, r.local.Kill(other)); err != nil {
-		return err
-	}
 	killed := time.Now()
-	if err := r.local.Restart(other); err != nil {
+	if err := r.restartAnother(ctx, part); err != nil {
 		return err
 	}
-	part.Figures["other_restart_ms"] = timeUntil(ctx, killed, overtime, r.isReady(other))
 	part.Figures["kept_log_mib"] = rounded(r.suppliedByAll(ctx).keptBytes / mib)
 	back := undone()
 	if err := r.local.Restart(name); err != nil {
 		return err
 	}
-	part.Figures["caught_up_ms"] = timeUntil(ctx, back, overtime, r.whole)
+	part.Figures["caught_up_ms"] = timeUntil(ctx, back, overtime, r.caughtUp(name))
 	part.Figures["copies"], part.Figures["log_sent_mib"] = r.supplied(ctx, name).copies, rounded(r.suppliedByAll(ctx).logBytes/mib)
 	whole := time.Now()
 	part.measure = func(r *run, figures Figures) {
+		figures["catching_up_mib"] = peakMiB(r.watch.between(back, whole), name)
 		figures["p99_away_ms"] = r.orders().between(part.from, killed).waits(timed).ReadyP99
 		figures["p99_catching_up_ms"] = r.orders().between(back, whole).waits(timed).ReadyP99
 	}
+	return nil
+}
+
+// restartAnother times a follower's restart, if the shard can spare a second store.
+func (r *run) restartAnother(ctx context.Context, part *Part) error {
+	const spareTwo = 5
+	name, err := r.pickNode(ctx, follower)
+	if err != nil || len(r.local.Names(devnet.RoleStore)) < spareTwo {
+		return err
+	}
+	killed := time.Now()
+	if err := cmp.Or(r.local.Kill(name), r.local.Restart(name)); err != nil {
+		return err
+	}
+	part.Figures["other_restart_ms"] = timeUntil(ctx, killed, overtime, r.isReady(name))
 	return nil
 }
 
@@ -169,8 +184,8 @@ func copyThrough(pick target) func(context.Context, *run, *Part) error {
 		if err := cmp.Or(r.local.Kill(name), os.RemoveAll(node.DataDir), r.local.Restart(name)); err != nil {
 			return err
 		}
-		emptied, ready := time.Now(), r.isReady(name)
-		lost, err := r.upsetUntil(ctx, part, pick, name, func(ctx context.Context) bool { return ready(ctx) && r.whole(ctx) })
+		emptied := time.Now()
+		lost, err := r.upsetUntil(ctx, part, pick, name, r.caughtUp(name))
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/node/threads"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/wal"
 )
@@ -135,6 +136,7 @@ func (f *fetcher) standing() (s standing, err error) {
 	f.mu.Unlock()
 	l := f.dir.label()
 	if l == nil || l.At.Index <= f.log.State().Commit || l.Roster.Generation != generation {
+		f.metrics.copyLeft.Set(0)
 		return s, f.dir.remove()
 	}
 	s.begun, s.patient = l.Source, f.stuckSince.IsZero() || time.Since(f.stuckSince) < f.patienceFor(l)
@@ -175,14 +177,36 @@ func (f *fetcher) survey() (sources []source) {
 }
 
 func (f *fetcher) fetchFrom(source Member, copies bool) error {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	f.workers.Go(func() { f.watchProgress(ctx, cancel) })
 	if copies {
-		if err := f.dial(f.ctx, source, errandFetch, f.fetchCopy); err != nil {
+		if err := f.dial(ctx, source, errandFetch, f.fetchCopy); err != nil {
 			f.metrics.snapshots.WithLabelValues("failed").Inc()
 			return err
 		}
 		f.noteSnapshot("received", source.Name, nil)
 	}
-	return f.dial(f.ctx, source, errandFetch, f.fetchLog)
+	return f.dial(ctx, source, errandFetch, f.fetchLog)
+}
+
+// watchProgress gives up on a source that brings nothing. One whose disk hangs keeps its connection alive.
+func (n *Node) watchProgress(ctx context.Context, giveUp func()) {
+	last := n.progress.Load()
+	for range threads.Ticks(ctx, n.cfg.absence) {
+		now := n.progress.Load()
+		if now == last {
+			giveUp()
+		}
+		last = now
+	}
+}
+
+// Stranded reports whether the leader has said that this node must fetch, and has not yet taken it back.
+func (n *Node) Stranded() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.advice.Term == n.view.Term && n.advice.Goal != 0
 }
 
 // whenTaken offers the core something until it no longer says ErrNotYet.
@@ -245,6 +269,7 @@ func (f *fetcher) fetchCopy(s *session) error {
 		if err := f.receiveFile(s.Conn, f.dir.files(), l.Files[p.File]); err != nil {
 			return err
 		}
+		f.metrics.copyLeft.Sub(float64(l.Files[p.File].Size - p.From))
 	}
 	var v consensus.Voucher
 	if err := expect(s.Conn, kindVoucher, &v); err != nil {
@@ -279,6 +304,7 @@ func (f *fetcher) prepare(l *label) ([]piece, error) {
 		return nil, err // The machine has this state, and only the log must learn of that.
 	}
 	pieces, missing := f.dir.missing(l)
+	f.metrics.copyLeft.Set(float64(missing))
 	free, err := f.cfg.freeBytes()
 	if needed := missing + f.cfg.RetainBytes; err == nil && free < needed {
 		err = fmt.Errorf("%w: a copy of the state needs %d MiB more; make room, or start this store on an empty data directory", syscall.ENOSPC, (needed-free)>>20+1)

@@ -245,8 +245,10 @@ func TestACopyGoesOnThroughElections(t *testing.T) {
 	if status := s.away.node.Status(); status.Gate == GateOpen || status.Applied != 0 {
 		t.Errorf("in the middle of its copy, it is at %+v", status)
 	}
+	eventually(t, "it says that it is stranded", s.away.node.Stranded)
 	release(nil)
 	s.wantCopies(1.1)
+	eventually(t, "it no longer does", func() bool { return !s.away.node.Stranded() })
 }
 
 // moveOn has the others drop from their logs all that a copy made so far holds.
@@ -423,4 +425,14 @@ func TestNoFileCountsUntilItsSourceHasVerifiedIt(t *testing.T) {
 	}
 	close(verified)
 	s.wantCopies(1.1)
+}
+
+func TestASourceThatHangsIsLeftForAnother(t *testing.T) {
+	t.Parallel()
+	s := newStranding(t, 3, 0, func(cfg *Config) { cfg.absence = time.Second })
+	s.strandBeyondTheLog()
+	await, _ := s.holdAt(stepSending, 2)
+	s.start(s.away)
+	await()
+	s.agree(s.commit(5, 10))
 }

@@ -111,3 +111,15 @@ func TestBadSnapshotChangesNothing(t *testing.T) {
 	}
 	s.agree(want)
 }
+
+func TestOnlyAMemberIsSupplied(t *testing.T) {
+	s := newScripted(t)
+	s.commit(1, 10)
+	for _, w := range []wish{{}, {Copy: true}} {
+		conn := s.open(hello{Protocol: protocol, Cluster: "test", Boot: 1, Errand: errandFetch})
+		must.Succeed(conn.Send(kindWish, jsonFrame{w}))
+		if kind, _, err := conn.Receive(); err == nil {
+			t.Errorf("%+v got a frame of kind %d", w, kind)
+		}
+	}
+}

@@ -102,7 +102,7 @@ type Config struct {
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 
-	absence    time.Duration    // how long the gate waits for the last of five voters; tests shorten it
+	absence    time.Duration    // how long the gate waits for the last of five voters, and a fetch for its source; tests shorten it
 	fs         vfs.FS           // under the log; tests make it fail
 	sendRate   int              // tests lower it
 	pushesOnly bool             // tests make a node behave as a build of version 7

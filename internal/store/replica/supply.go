@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -110,8 +111,15 @@ func (n *Node) supply(s *session) error {
 	})
 	first, ok := <-wishes
 	var p *pin
-	if !ok || !n.with(func(*consensus.Core) { p = n.pinFor(s.id) }) {
+	n.with(func(c *consensus.Core) {
+		if slices.ContainsFunc(c.Roster().Seats, func(seat consensus.Seat) bool { return seat.Name == s.Peer.Name }) {
+			p = n.pinFor(s.id)
+		}
+	})
+	if !ok {
 		return nil
+	} else if p == nil { // A store that was replaced may still have its certificate.
+		return errors.New("it is not a member of the shard")
 	}
 	p.Lock()
 	defer p.Unlock()

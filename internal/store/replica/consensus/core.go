@@ -309,7 +309,7 @@ func (c *Core) route(m *pb.Message) {
 		for _, reply := range m.GetResponses() {
 			if raft.IsLocalMsgTarget(reply.GetFrom()) {
 				c.deliver(reply)
-			} else if !c.unanswered {
+			} else if !c.unanswered || reply.GetType() != pb.MsgAppResp {
 				c.noteVote(reply)
 				c.hold(reply)
 			}
