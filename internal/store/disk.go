@@ -26,7 +26,6 @@ const (
 	// incomingDir holds a checkpoint's files while they are written.
 	incomingDir = "incoming"
 
-	cacheBytes    = 512 << 20
 	memTableBytes = 64 << 20
 	bytesPerSync  = 512 << 10
 	// filterBitsPerKey rules out nearly every table that lacks a key without reading a data block.
@@ -40,6 +39,7 @@ const (
 // and are durable once flushed.
 type disk struct {
 	db      *pebble.DB
+	cache   blockCache
 	dataDir string
 	log     diskLog
 	keys    keyFilter
@@ -116,14 +116,18 @@ func openDisk(dataDir string, log *slog.Logger) (*disk, error) {
 	if err := removeEmptyLogs(state); err != nil {
 		return nil, err
 	}
-	db, err := pebble.Open(state, PebbleOptions(log))
+	options, cache := PebbleOptions(log), newBlockCache()
+	defer cache.Unref() // The database holds it from here on.
+	options.Cache = cache.Cache
+	db, err := pebble.Open(state, options)
 	if pebble.IsCorruptionError(err) || errors.Is(err, syscall.ENOSPC) {
 		err = withRemedy(err)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening %s: %w", state, err)
 	}
-	return &disk{db: db, dataDir: dataDir, log: diskLog{log}}, nil
+	cache.fit(db.Metrics())
+	return &disk{db: db, cache: cache, dataDir: dataDir, log: diskLog{log}}, nil
 }
 
 // removeEmptyLogs removes the write-ahead log that Pebble makes even when told to write nothing to it.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/backup"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -22,7 +23,10 @@ const (
 	// orders change several times in between and are written once.
 	savePeriod = 5 * time.Second
 	maxUnsaved = 300_000
-	saverPoll  = 250 * time.Millisecond
+	// While a long backlog waits for finality, it is made as soon as drainStep fewer orders do. An order that has ended leaves
+	// memory only with its checkpoint, and those end many times as fast as they came.
+	drainStep = 10_000
+	saverPoll = 250 * time.Millisecond
 	// maxScans bounds the range reads that wait for a checkpoint.
 	maxScans = 1024
 	// diskPatience is how long one use of the disk may take before it counts as hanging. The largest checkpoint takes a few seconds.
@@ -97,19 +101,13 @@ func (s *store) keepSaving(ctx context.Context) error {
 	poll := time.NewTicker(saverPoll)
 	defer poll.Stop()
 	// Voters save at different moments, so that a quorum of them is never busy with it at once.
-	savedAt, err := time.Now().Add(-rand.N(savePeriod)), s.measureDisk()
+	last, err := lastSave{at: time.Now().Add(-rand.N(savePeriod))}, s.measureDisk()
 	for err == nil {
 		select {
 		case first := <-s.saver.scans:
 			err = s.useDisk(func() error { return s.scan(first) })
 		case <-poll.C:
-			s.mu.Lock()
-			unsaved := s.ledger.Unsaved()
-			s.mu.Unlock()
-			if unsaved >= maxUnsaved || time.Since(savedAt) >= savePeriod {
-				savedAt, err = time.Now(), s.saveDurably()
-			}
-			err = cmp.Or(err, s.measureDisk(), s.useDisk(s.fillFilter))
+			err = cmp.Or(s.saveIfDue(&last), s.measureDisk(), s.useDisk(s.fillFilter))
 			s.watchBackup()
 		case <-s.saver.sound.Done():
 			return context.Cause(s.saver.sound)
@@ -118,6 +116,31 @@ func (s *store) keepSaving(ctx context.Context) error {
 		}
 	}
 	return err
+}
+
+// lastSave is when the last durable checkpoint was begun, and the most orders that have waited for finality since.
+type lastSave struct {
+	at      time.Time
+	backlog uint64
+}
+
+func (l *lastSave) isDue(now time.Time, unsaved int, included uint64) bool {
+	l.backlog = max(l.backlog, included)
+	if now.Sub(l.at) < savePeriod && unsaved < maxUnsaved && (l.backlog <= ledger.LongBacklog || l.backlog-included < drainStep) {
+		return false
+	}
+	*l = lastSave{now, included}
+	return true
+}
+
+func (s *store) saveIfDue(last *lastSave) error {
+	s.mu.Lock()
+	unsaved, included := s.ledger.Unsaved(), s.ledger.Counts()[order.Included]
+	s.mu.Unlock()
+	if !last.isDue(time.Now(), unsaved, included) {
+		return nil
+	}
+	return s.saveDurably()
 }
 
 func (s *store) fillFilter() error {
@@ -188,7 +211,9 @@ func (s *store) save(durably bool) error {
 // noteDurable says that a crash would leave what has been written.
 func (s *store) noteDurable() {
 	s.saver.durable.Store(s.saver.written)
-	s.saver.size.Store(s.disk.db.Metrics().Total().TablesSize)
+	metrics := s.disk.db.Metrics()
+	s.saver.size.Store(metrics.Total().TablesSize)
+	s.disk.cache.fit(metrics)
 }
 
 // write puts a range read's checkpoint in the memtable, since those are small and may be frequent.

@@ -135,8 +135,8 @@ func (l *Ledger) finalize(c *chain, final uint64) {
 // A lane in which a change was refused waits until it is resumed.
 func (l *Ledger) settle(created int) {
 	if l.unsettled || l.version >= sumsTriesFrom {
-		budget, stuck := settlementsPerApply+2*created, false
-		for _, c := range l.sortedChains() {
+		budget, stuck, waiting := l.settlementsDue()+2*created, false, l.meta.Counts[order.Included]
+		for _, c := range l.chainsToSettle(waiting) {
 			for _, ln := range c.lanes {
 				if ln.Final < ln.SettleTo && ln.Halts.Proved.Kind != changeRefused {
 					stuck = !l.legallyWithin(&ln.Halts, func() { budget -= l.settleLane(ln, budget) }) || stuck
@@ -144,6 +144,7 @@ func (l *Ledger) settle(created int) {
 			}
 		}
 		l.unsettled = budget == 0 || stuck
+		l.paceSettlements(waiting, created)
 	}
 	for _, c := range l.chains {
 		c.forgetOldBlocks()

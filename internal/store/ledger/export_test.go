@@ -82,3 +82,6 @@ func (l *Ledger) OrderByID(id order.ID) *order.Order { return l.order(id) }
 func (l *Ledger) CreateIllegally() bool {
 	return l.legally(func() { l.create(&order.Order{Spec: &order.Spec{Key: "illegal", ChainID: 1}, State: order.Sent}) })
 }
+
+// PretendBacklog counts more orders as waiting for finality than there are.
+func (l *Ledger) PretendBacklog(count uint64) { l.meta.Counts[order.Included] += count }

@@ -1953,8 +1953,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -2025,6 +2025,11 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 				return
 			}
 		}
+	}
+	o, err = z.SettleAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "SettleAt")
+		return
 	}
 	return
 }
@@ -2241,6 +2246,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.SettleAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SettleAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2275,6 +2288,7 @@ func (z *meta) Msgsize() (s int) {
 			s += z.Suspensions[za0005].Msgsize()
 		}
 	}
+	s += z.SettleAt.Msgsize()
 	return
 }
 

@@ -49,6 +49,8 @@ type meta struct {
 	UnnamedFees bool
 	// Suspensions are kept from version 8, oldest first.
 	Suspensions []*order.Suspension
+	// SettleAt is when more of a long backlog may end. It is set from version 8.
+	SettleAt order.Time
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.
