@@ -81,7 +81,13 @@ func newStranding(t *testing.T, voters int, state int64, tune func(*Config)) *st
 }
 
 // strand commits until the logs have dropped what the store that is away needs next.
-func (s *stranding) strand() { s.truncate(s.commit(1, 10).Index) }
+func (s *stranding) strand() {
+	index := s.commit(1, 10).Index
+	s.truncate(index)
+	for _, h := range s.running() { // A source goes by its disk, which is a write behind.
+		eventually(s.t, h.Name+" has truncated on disk", func() bool { return h.node.log.State().Base.Index > index })
+	}
+}
 
 // strandBeyondTheLog leaves only a copy. From then on the log is kept.
 func (s *stranding) strandBeyondTheLog() {
