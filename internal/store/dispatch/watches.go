@@ -255,18 +255,11 @@ func (l *Leader) answersApplied(w *watchState, report *wire.Resolved) {
 	}
 }
 
-// wakeRuns readies a subject's queued run, if its last answer lets that go.
+// wakeRuns tells the scheduler of a subject's answer.
 func (l *Leader) wakeRuns(w *watchState, s order.Subject) {
-	record, world := w.Subject(s), l.ledger.World(w.chain.state.ID)
-	if record == nil {
-		return
-	}
-	for _, run := range record.Open {
-		if run.Terms != record.Terms {
-			continue
-		}
-		if o := world.Run(run.ID); o.State == order.Queued && l.isCleared(w, s, o) {
-			l.schedule.Answered(o.ID, l.now)
+	if record := w.Subject(s); record != nil {
+		for _, run := range record.Open {
+			l.schedule.Answered(run.ID, l.now)
 		}
 	}
 }

@@ -372,3 +372,23 @@ func TestInALongQueueARunIsResolvedOnceItsTurnIsNear(t *testing.T) {
 		t.Errorf("%d more were asked for, though no order has gone", len(more))
 	}
 }
+
+func TestRunsThatARivalHasTakenMakeWayAtOnce(t *testing.T) {
+	const count = 4500
+	s := newWatchedShard(t)
+	for n := range count {
+		s.resolve(owed(must.Get(order.ParseSubject(fmt.Sprint(n))), "", &order.Condition{Probe: oracle, Op: order.Lte}))
+	}
+	s.wait(100 * time.Millisecond)
+	s.show(block(3), 1, true)
+	asked := 0
+	for range 8 { // Too few round trips, unless each asks about more than the last.
+		for _, due := range s.wait(60 * time.Millisecond) {
+			s.resolve(wire.Answer{Subject: due.Subject, Kind: wire.OwesNothing})
+			asked++
+		}
+	}
+	if asked != count {
+		t.Errorf("%d of %d were asked for", asked, count)
+	}
+}

@@ -16,7 +16,7 @@ import (
 // asked for when that turn is near. Meanwhile the run sleeps, and holds up nobody. See journal/watches-in-a-cascade.md.
 
 const (
-	// A turn is near once fewer orders are ahead than leastLookahead, and those that were signed in about one part in lookaheadShare of max_head_age.
+	// A turn is near once fewer orders are ahead than leastLookahead, and those that have left the queue in about one part in lookaheadShare of max_head_age.
 	leastLookahead, lookaheadShare = 300, 4
 	// answerRetry is how long a run sleeps once it has been asked about, and unarmedRetry the same for one that its last answer did not arm.
 	answerRetry, unarmedRetry = time.Second, 5 * time.Second
@@ -46,8 +46,8 @@ const (
 type unanswered struct {
 	// lines has one for each watch, so that a slow resolver delays only its own.
 	lines []*answerLine
-	// signed counts the chain's orders. It has faded until fadedAt.
-	signed  float64
+	// passed counts the chain's orders that have left the queue, and the runs that an answer has set aside. It has faded until fadedAt.
+	passed  float64
 	fadedAt time.Duration
 }
 
@@ -67,6 +67,13 @@ func (u *unanswered) lineOf(watch string) *answerLine {
 		}
 	}
 	return u.lines[i]
+}
+
+// noteGone takes an order whose ticket has gone. A revision that stays queued has made way for nobody.
+func (u *unanswered) noteGone(o *order.Order) {
+	if o.State != order.Queued {
+		u.passed++
+	}
 }
 
 // leave takes a ticket whose sleep ends. l may be nil.
@@ -149,11 +156,11 @@ func (s *Scheduler) awaitAnswer(t *Ticket, watch string, standing Standing) {
 func (s *Scheduler) askAnswers(c *Chain) {
 	u, now := &c.unanswered, s.now.Monotonic
 	if elapsed := now - u.fadedAt; elapsed > answerRetry/10 {
-		u.signed, u.fadedAt = u.signed*math.Exp(-lookaheadShare*elapsed.Seconds()/c.profile.MaxHeadAge.Seconds()), now
+		u.passed, u.fadedAt = u.passed*math.Exp(-lookaheadShare*elapsed.Seconds()/c.profile.MaxHeadAge.Seconds()), now
 	}
 	u.lines = slices.DeleteFunc(u.lines, func(l *answerLine) bool { return l.asked == 0 && l.next() == nil })
 	for _, l := range u.lines {
-		for t := l.next(); t != nil && l.asked+t.readyAhead() < leastLookahead+int(u.signed); t = l.next() {
+		for t := l.next(); t != nil && l.asked+t.readyAhead() < leastLookahead+int(u.passed); t = l.next() {
 			switch watch, standing := s.answers.Standing(t.order); standing {
 			case Cleared:
 				s.enter(t, ready)
@@ -168,10 +175,17 @@ func (s *Scheduler) askAnswers(c *Chain) {
 	}
 }
 
-// Answered readies a run that sleeps for want of an answer.
+// Answered follows each answer for a run's subject.
 func (s *Scheduler) Answered(id order.ID, now Clock) {
-	if t := s.tickets[id]; t != nil && t.state == asleep && t.nap.reason == wire.ForAnswer {
-		s.now = now
+	t := s.tickets[id]
+	if t == nil || t.state != asleep || t.nap.reason != wire.ForAnswer {
+		return
+	}
+	s.now = now
+	if watch, standing := s.answers.Standing(t.order); standing == Cleared {
 		s.enter(t, ready)
+	} else if standing == Unarmed && t.nap.answerLine != nil {
+		t.chain.unanswered.passed++
+		s.awaitAnswer(t, watch, standing)
 	}
 }

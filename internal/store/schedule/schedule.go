@@ -154,6 +154,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 			t.spoil()
 		}
 		s.enter(t, gone)
+		t.chain.unanswered.noteGone(o)
 		s.places.keep(t, now.Monotonic)
 		s.noteUntold(t, old, o)
 		due, rank, revised = t.due, t.rank, t
@@ -200,7 +201,6 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	for _, at := range t.seats {
 		at.last, at.lastFrom = t, o.Signer
 	}
-	c.unanswered.signed++
 	c.offer.signed(o, &c.market, s.now)
 	c.signedBesideTrial(t, o, s.now)
 	var gas float64
