@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -104,30 +103,6 @@ func TestTriesThatAreOpenAtAnUpgradeEndTruly(t *testing.T) {
 			u.await(t)
 		})
 	}
-}
-
-func TestOrdersMoveFromTheFirstGuardToTheSecondUnderLoad(t *testing.T) {
-	u := startReleased(t, true)
-	resting, stop := u.submit(u.stopAtZero("resting")), u.load()
-	u.roll(thisVersion, u.nodes()...)
-	u.operate("doctor", true, "it is the first guard")
-	eventually(t, "the version is raised", func() bool { _, err := u.upgrade(); return err == nil })
-	u.confirm(u.trades("first guard", 10)...)
-	second := u.deployGuard()
-	u.useGuard(second)
-	eventually(t, "orders go through the second guard", func() bool {
-		return guardOf(u.reach(client.Sent, u.submit(u.trade(fmt.Sprint("moved-", len(u.keys))))...)) == second
-	})
-	if advice := u.operate("doctor", true); strings.Contains(advice, "first guard") {
-		t.Error(advice)
-	}
-	u.crashPrice()
-	if o := u.reach(client.Confirmed, resting...); guardOf(o) != second {
-		t.Errorf("the release's stop went through %s", guardOf(o))
-	}
-	stop()
-	u.finish()
-	u.await(t)
 }
 
 func TestTheLastReleaseRunsBesideThisBuildUntilItIsUpgraded(t *testing.T) {

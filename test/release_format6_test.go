@@ -147,7 +147,7 @@ func (c *cluster) drain(address common.Address) (key string) {
 // addFinalOfFormat6 deploys the guard, and adds ended orders, and resting ones whose tries are void.
 func (c *cluster) addFinalOfFormat6() {
 	owner, keepers := throwawayKey("an owner"), c.info.Addresses[:2]
-	must.Get(guardctl.SendNext(c.ctx(), c.info.Chains[0].Control, simulatedID, owner, nil, ours.First.DeployGuard(crypto.PubkeyToAddress(owner.PublicKey), keepers)))
+	must.Get(guardctl.SendNext(c.ctx(), c.info.Chains[0].Control, simulatedID, owner, nil, ours.DeployGuard(crypto.PubkeyToAddress(owner.PublicKey), keepers)))
 	topUp := c.drain(keepers[1])
 	must.Do(c.t, c.control().Heal(c.ctx()))
 	c.reach(client.Confirmed, topUp)

@@ -192,7 +192,7 @@ func (c *guardDeployCmd) Run(ctx context.Context, parent *guardCmd) error {
 	if err != nil {
 		return err
 	}
-	creation := contracts.Second.DeployGuard(owner, keepers)
+	creation := contracts.DeployGuard(owner, keepers)
 	if c.KeyFile == "" {
 		printCall("(none: it creates a contract)", creation)
 		return nil

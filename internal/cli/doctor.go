@@ -113,18 +113,15 @@ func tryGuard(ctx context.Context, place int, url string, rules *policy.Rules, k
 	for _, fault := range found.Faults {
 		note(ethrpc.Prevents, fault+"; see `kestrel guard`")
 	}
-	if gain := found.Outdated(); gain != "" {
-		note(ethrpc.Costs, gain)
-	}
 	if keeper := slices.IndexFunc(keys, found.Lists); keeper >= 0 {
-		findings = append(findings, tryGuardsGas(ctx, &found, place, url, rules, keys[keeper]))
+		findings = append(findings, tryGuardsGas(ctx, place, url, rules, keys[keeper]))
 	}
 	return findings
 }
 
-func tryGuardsGas(ctx context.Context, found *guardctl.Inspection, place int, url string, rules *policy.Rules, keeper common.Address) ethrpc.Finding {
+func tryGuardsGas(ctx context.Context, place int, url string, rules *policy.Rules, keeper common.Address) ethrpc.Finding {
 	finding := ethrpc.Finding{Grade: ethrpc.Prevents, Trial: "gas cap"}
-	switch needs, given, err := found.TryGas(ctx, url, rules, keeper); {
+	switch needs, given, err := guardctl.TryGas(ctx, url, rules, keeper); {
 	case err != nil:
 		finding.Detail = fmt.Sprintf("it does not simulate a carrier, so it checks no guarded order: %v. Raise its cap on gas, or replace it", err)
 	case !given:

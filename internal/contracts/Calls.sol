@@ -54,7 +54,7 @@ abstract contract Calls {
 
     /// Makes the call at `at` as a STATICCALL.
     function look(uint256 at, uint256 reserve) internal view returns (Outcome) {
-        (bool enough, uint256 limit, uint256 size) = prepare(at, 0, reserve);
+        (bool enough, uint256 limit, uint256 size) = prepare(at, reserve);
         if (!enough) return Outcome.NotReached;
         bool ok;
         assembly ("memory-safe") {
@@ -63,11 +63,11 @@ abstract contract Calls {
         return ok ? Outcome.Succeeded : Outcome.Reverted;
     }
 
-    /// Makes the call at `at` with value and with `raise` more gas than it states, and keeps the reason if it reverts.
-    function act(uint256 at, uint256 value, uint256 raise, uint256 reserve) internal returns (Outcome) {
+    /// Makes the call at `at` with value, and keeps the reason if it reverts.
+    function act(uint256 at, uint256 value, uint256 reserve) internal returns (Outcome) {
         address to = address(uint160(number(at, 20)));
         if (to == address(this)) return Outcome.Refused; // It would act with this contract's own authority.
-        (bool enough, uint256 limit, uint256 size) = prepare(at, raise, reserve);
+        (bool enough, uint256 limit, uint256 size) = prepare(at, reserve);
         if (!enough) return Outcome.NotReached;
         if (to.code.length == 0) return Outcome.NoCode; // It would succeed and do nothing.
         bool ok;
@@ -81,9 +81,9 @@ abstract contract Calls {
 
     /// Lays out a call's input in free memory, if the call can have its whole limit and leave `reserve`.
     /// A call that got less could fail, or skip its work, through no fault of its own.
-    function prepare(uint256 at, uint256 raise, uint256 reserve) private view returns (bool enough, uint256 limit, uint256 size) {
+    function prepare(uint256 at, uint256 reserve) private view returns (bool enough, uint256 limit, uint256 size) {
         unchecked {
-            limit = number(at + 20, 4) + raise;
+            limit = number(at + 20, 4);
             uint256 dataSize = number(at + 24, 3);
             uint256 tailAt = number(at + 27, 3);
             uint256 tailSize = number(at + 30, 2);
@@ -129,11 +129,11 @@ abstract contract Calls {
 
     /// Ends a record. `gasBefore` is what was left when its work began. Work that has gained gas counts as
     /// none: from Glamsterdam on, clearing a slot that the transaction has filled pays back at once.
-    function close(uint256 record, Outcome outcome, uint256 index, uint256 gasBefore) internal view returns (uint256 gasUsed) {
+    function close(uint256 record, Outcome outcome, uint256 index, uint256 gasBefore) internal view {
         assembly ("memory-safe") {
             let size := sub(sub(mload(0x40), record), RECORD_HEAD)
             let left := gas()
-            gasUsed := mul(gt(gasBefore, left), sub(gasBefore, left))
+            let gasUsed := mul(gt(gasBefore, left), sub(gasBefore, left))
             let head := or(or(shl(56, outcome), shl(48, index)), or(shl(16, gasUsed), size))
             mstore(record, or(shl(192, head), shr(64, shl(64, mload(record)))))
         }

@@ -6,25 +6,20 @@ import {Calls} from "./Calls.sol";
 /// The guard runs many orders in one transaction, each at most once and only while its conditions hold.
 /// No person has audited it. It cannot be upgraded, and makes no DELEGATECALL.
 ///
-/// This is the second guard. A carrier is a call of `carry2`, with this after the selector:
+/// A carrier is a call of `carry`, with this after the selector:
 ///
-///     carrier    reserve(3) raise(4) sharedSize(3) shared updatesSize(3) updates members
-///     update     value(16) uses(4) call
-///     member     size(3) mark(52) ticket(12) until(5) count(1) uses(4) ties* conditions value* call postconditions
+///     carrier    reserve(3) sharedSize(3) shared updatesSize(3) updates members
+///     update     value(16) call
+///     member     size(3) mark(52) ticket(12) until(5) count(1) ties* conditions value* call postconditions
 ///     ties       prerequisite(12) set(12) needs(4)
 ///     condition  callAt(3) word(2) accepts(1) bound*
 ///
 /// A starred number is short: its size in one byte, and then its bytes without leading zeros. A condition's
 /// call lies in the shared bytes, since members often make the same.
 ///
-/// `uses` is twice the gas that the member or update took in its simulation, and one more for a member whose
-/// limit may be raised. That limit was tried behind the others, which may have done work that they now leave to it.
-/// So it gets the *raise* on top: all that they used then, less what each has used now if it has succeeded.
-/// The carrier states the raise to begin with. That has the use of all its updates, since any may never run.
-///
 /// Each update that runs, and each member, gets one record. It is logged without topics, and returned too,
 /// for simulations. A member's record begins with its mark. Its own logs lie between that record and the one
-/// before, which for the first is an empty log. A record of NotReached stands for all later members as well.
+/// before. A record of NotReached stands for all later members as well.
 contract Guard is Calls {
     address public owner;
     address public nextOwner;
@@ -45,18 +40,13 @@ contract Guard is Calls {
 
     // Places in a carrier.
     uint256 private constant RESERVE = 4;
-    uint256 private constant RAISE = 7;
-    uint256 private constant SHARED = 11;
-    // Places in an update.
-    uint256 private constant UPDATE_USES = 16;
-    uint256 private constant UPDATE_CALL = 20;
+    uint256 private constant SHARED = 7;
     // Places in a member.
     uint256 private constant MARK = 3;
     uint256 private constant TICKET = 55;
     uint256 private constant UNTIL = 67;
     uint256 private constant COUNT = 72;
-    uint256 private constant USES = 73;
-    uint256 private constant TIES = 77;
+    uint256 private constant TIES = 73;
     // Places in a condition.
     uint256 private constant WORD = 3;
     uint256 private constant ACCEPTS = 5;
@@ -76,9 +66,6 @@ contract Guard is Calls {
         /// A bit for each update, as in a member's `needs`.
         uint256 tried;
         uint256 failed;
-        uint256 raise;
-        /// The gas that the last member's call was given.
-        uint256 given;
     }
 
     constructor(address firstOwner, address[] memory keepers) {
@@ -103,14 +90,11 @@ contract Guard is Calls {
 
     // ---- Carriers ----
 
-    function carry2() external payable {
+    function carry() external payable {
         if (!isKeeper[msg.sender]) revert NotAllowed();
         if (busy) revert Reentered();
         busy = true;
-        Run memory run = Run(msg.value, 0, 0, number(RAISE, 4), 0);
-        assembly ("memory-safe") {
-            log0(0, 0)
-        }
+        Run memory run = Run(msg.value, 0, 0);
         uint256 records = top();
         uint256 member = pastSection(pastSection(SHARED));
         while (member < msg.data.length) {
@@ -139,20 +123,9 @@ contract Guard is Calls {
             if (outcome == Outcome.None) (outcome, index) = attempt(run, member, end);
             if (outcome == Outcome.Succeeded) {
                 use(number(member + TICKET, 12));
-                if (setOf(ties) != 0) use(setOf(ties));
+                use(setOf(ties));
             }
-            uint256 gasUsed = report(record, outcome, index, gasBefore);
-            run.raise += spared(number(member + USES, 4) >> 1, outcome, gasUsed, run.given);
-        }
-    }
-
-    /// Returns how much of its simulated work a member or an update may have left undone. One that has used
-    /// over half of what its limit had to spare may have run out of gas, undone its work and swallowed that.
-    function spared(uint256 uses, Outcome outcome, uint256 gasUsed, uint256 limit) private pure returns (uint256) {
-        unchecked {
-            if (outcome != Outcome.Succeeded) return uses;
-            if (uses >= gasUsed) return uses - gasUsed;
-            return 2 * gasUsed > uses + limit ? uses : 0;
+            report(record, outcome, index, gasBefore);
         }
     }
 
@@ -160,13 +133,12 @@ contract Guard is Calls {
     function reasonToSkip(uint256 member, uint256 ties) private view returns (Outcome) {
         unchecked {
             uint256 ticket = number(member + TICKET, 12);
+            uint256 set = setOf(ties);
+            uint256 prerequisite = ties >> 128;
             if (ticket == 0) return Outcome.Refused;
             if (used(ticket)) return Outcome.TicketUsed;
-            if (ties >> 32 != 0) {
-                (uint256 set, uint256 prerequisite) = (setOf(ties), ties >> 128);
-                if (set != 0 && used(set)) return Outcome.SetWon;
-                if (prerequisite != 0 && !used(prerequisite)) return Outcome.PrerequisiteUnmet;
-            }
+            if (set != 0 && used(set)) return Outcome.SetWon;
+            if (prerequisite != 0 && !used(prerequisite)) return Outcome.PrerequisiteUnmet;
             if (block.timestamp > number(member + UNTIL, 5)) return Outcome.TimePassed;
             return Outcome.None;
         }
@@ -179,19 +151,16 @@ contract Guard is Calls {
             uint256 at = pastSection(SHARED);
             uint256 end = pastSection(at);
             at += 3;
-            for (uint256 i = 0; needs & ~run.tried != 0; (i, at) = (i + 1, past(at + UPDATE_CALL))) {
+            for (uint256 i = 0; needs & ~run.tried != 0; (i, at) = (i + 1, past(at + 16))) {
                 if (at >= end) revert Malformed();
                 if ((needs & ~run.tried) >> i & 1 == 0) continue;
                 uint256 gasBefore = gasleft();
                 if (gasBefore < reserve() + CALL_MARGIN) return Outcome.NotReached;
                 uint256 record = open(0, 0);
                 uint256 value = affordable(run, number(at, 16));
-                Outcome outcome = act(at + UPDATE_CALL, value, 0, reserve());
-                uint256 gasUsed = report(record, outcome, OF_UPDATE + i, gasBefore);
+                Outcome outcome = act(at + 16, value, reserve());
+                report(record, outcome, OF_UPDATE + i, gasBefore);
                 if (outcome == Outcome.NotReached) return outcome;
-                uint256 uses = number(at + UPDATE_USES, 4) >> 1;
-                if (uses > run.raise) revert Malformed();
-                run.raise -= uses - spared(uses, outcome, gasUsed, number(at + UPDATE_CALL + 20, 4));
                 run.tried |= 1 << i;
                 if (outcome == Outcome.Succeeded) run.unspent -= value;
                 else run.failed |= 1 << i;
@@ -214,9 +183,7 @@ contract Guard is Calls {
             uint256 value = affordable(run, short(at));
             uint256 callAt = pastShort(at);
             bool hasPostconditions = past(callAt) < end;
-            uint256 raise = (number(member + USES, 4) & 1) * run.raise;
-            run.given = number(callAt + 20, 4) + raise;
-            (outcome, index) = hasPostconditions ? inOwnFrame(at, end, raise) : (act(callAt, value, raise, reserve()), 0);
+            (outcome, index) = hasPostconditions ? inOwnFrame(at, end) : (act(callAt, value, reserve()), 0);
             if (outcome == Outcome.Succeeded) run.unspent -= value;
         }
     }
@@ -244,21 +211,19 @@ contract Guard is Calls {
     }
 
     /// Only a revert can undo a call, so the guard calls itself. It passes the carrier up to the end of the
-    /// shared bytes, which so keep their places, with the member's raise in its head. Then comes the member from its value on.
-    function inOwnFrame(uint256 at, uint256 end, uint256 raise) private returns (Outcome, uint256 index) {
+    /// shared bytes, which so keep their places, and then the member from its value on.
+    function inOwnFrame(uint256 at, uint256 end) private returns (Outcome, uint256 index) {
         unchecked {
             uint256 headSize = pastSection(SHARED);
             uint256 size = headSize + end - at;
             uint256 kept = reserve() + CALL_MARGIN;
-            if (raise > type(uint32).max || gasleft() < kept + size * GAS_PER_BYTE + CALL_MARGIN) return (Outcome.NotReached, 0);
+            if (gasleft() < kept + size * GAS_PER_BYTE + CALL_MARGIN) return (Outcome.NotReached, 0);
             bytes4 selector = this.callOrUndo.selector;
             bool ok;
             assembly ("memory-safe") {
                 let input := mload(0x40)
                 mstore(input, selector)
-                calldatacopy(add(input, RESERVE), RESERVE, sub(RAISE, RESERVE))
-                mstore(add(input, RAISE), shl(224, raise))
-                calldatacopy(add(input, SHARED), SHARED, sub(headSize, SHARED))
+                calldatacopy(add(input, 4), 4, sub(headSize, 4))
                 calldatacopy(add(input, headSize), at, sub(end, at))
                 ok := call(sub(gas(), kept), address(), 0, input, size, 0, 0)
             }
@@ -276,7 +241,7 @@ contract Guard is Calls {
         if (msg.sender != address(this)) revert NotAllowed();
         uint256 verdict = open(0, 32 - RECORD_HEAD);
         uint256 at = pastSection(SHARED);
-        Outcome outcome = act(pastShort(at), short(at), number(RAISE, 4), 0);
+        Outcome outcome = act(pastShort(at), short(at), 0);
         uint256 index;
         if (outcome == Outcome.Succeeded) {
             for (at = past(pastShort(at)); ; (index, at) = (index + 1, pastShort(at + BOUND))) {
@@ -292,7 +257,7 @@ contract Guard is Calls {
     }
 
     function use(uint256 ticket) private {
-        usedTickets[ticket >> 8] |= 1 << (ticket & 255);
+        if (ticket != 0) usedTickets[ticket >> 8] |= 1 << (ticket & 255);
     }
 
     function setOf(uint256 ties) private pure returns (uint256) {
@@ -305,8 +270,8 @@ contract Guard is Calls {
         return value;
     }
 
-    function report(uint256 record, Outcome outcome, uint256 index, uint256 gasBefore) private returns (uint256 gasUsed) {
-        gasUsed = close(record, outcome, index, gasBefore);
+    function report(uint256 record, Outcome outcome, uint256 index, uint256 gasBefore) private {
+        close(record, outcome, index, gasBefore);
         assembly ("memory-safe") {
             log0(record, sub(mload(0x40), record))
         }

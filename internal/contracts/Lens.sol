@@ -49,7 +49,7 @@ contract Lens is Calls {
         unchecked {
             uint256 rest = past(at);
             uint256 size = 32 * number(rest, 1);
-            if (size == 0) return (act(at, number(rest + 1, 16), 0, RESERVE), rest + 17);
+            if (size == 0) return (act(at, number(rest + 1, 16), RESERVE), rest + 17);
             if (size == 32 * REHEARSAL) return (rehearse(at, rest + 17), rest + 17);
             outcome = look(at, RESERVE);
             if (outcome == Outcome.Succeeded) keep(32 * number(rest + 1, 2), size < MAX_COPY ? size : MAX_COPY);

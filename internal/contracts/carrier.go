@@ -3,11 +3,11 @@ package contracts
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 )
@@ -18,10 +18,11 @@ const (
 	// MaxConditions is the most conditions that a member may have, and the most postconditions.
 	MaxConditions = 128
 	// ofUpdate is added to the index in an update's record.
-	ofUpdate = 128
-	// usesSize is that of a simulated use, and of a raise.
-	usesSize = 4
+	ofUpdate     = 128
+	selectorSize = 4
 )
+
+var carrySelector = crypto.Keccak256([]byte("carry()"))[:selectorSize]
 
 // Ticket is one bit in the guard, which a success uses up for good. The zero Ticket is none.
 // 256 consecutive numbers of a series share a storage slot.
@@ -70,17 +71,12 @@ type Member struct {
 	Value      uint256.Int
 	// Postconditions undo the call unless they all hold after it.
 	Postconditions []Condition
-	// Uses is the gas that it took in its simulation. As far as it does less on chain, the second guard adds that to the limit of
-	// each Raisable member behind it. The first guard is sent neither.
-	Uses     uint64
-	Raisable bool
 }
 
 // Carrier is one transaction to the guard.
 type Carrier struct {
-	Layout Layout
-	// Raise is what the second guard adds to the limits of Raisable members from the start, beside the Uses of the updates.
-	Raise uint64
+	// Opened puts the opener ahead of its members.
+	Opened bool
 	// Reserve is the gas that each call must leave. ReserveFor gives it.
 	Reserve uint64
 	Updates []Update
@@ -115,31 +111,24 @@ func (c *Carrier) Value() (sum uint256.Int) {
 
 // Encode returns the carrier's calldata. Equal carriers give equal bytes.
 func (c *Carrier) Encode() ([]byte, error) {
-	if c.Layout > Second {
-		return nil, fmt.Errorf("no guard takes layout %d", c.Layout)
-	}
-	size, calls := c.Layout.Bytes(), 0
+	size, calls := CarrierBytes, 0
 	for i := range c.Members {
 		size, calls = size+c.Members[i].Size(), calls+len(c.Members[i].Conditions)
 	}
-	p := packer{data: append(make([]byte, 0, min(size, MaxInput)), c.Layout.selector()...), views: make(map[string]int, calls)}
+	p := packer{data: append(make([]byte, 0, min(size, MaxInput)), carrySelector...), views: make(map[string]int, calls)}
 	if len(c.Updates) > MaxUpdates {
 		p.refuse("the number of updates", len(c.Updates))
 	}
 	p.number("the reserve", c.Reserve, 3)
-	if c.Layout == Second {
-		p.number("the raise", c.Raise+c.updatesUse(), usesSize)
-	}
 	var places []int
 	p.section(func() { places = c.share(&p) })
 	p.section(func() {
 		for i := range c.Updates {
 			p.value(&c.Updates[i].Value)
-			p.uses(c.Layout, c.Updates[i].Uses, false)
 			p.call(&c.Updates[i].Call)
 		}
 	})
-	if c.Layout == FirstOpened {
+	if c.Opened {
 		p.data = append(p.data, opener[:]...)
 	}
 	for i := range c.Members {
@@ -147,31 +136,12 @@ func (c *Carrier) Encode() ([]byte, error) {
 		if uint64(m.Needs)>>len(c.Updates) != 0 {
 			p.refuse("a member's set of updates", m.Needs)
 		}
-		p.section(func() { places = p.member(c.Layout, m, places) })
+		p.section(func() { places = p.member(m, places) })
 	}
 	if 2*len(p.data) < cap(p.data) { // Its members share much, and the result may be kept for long.
 		p.data = slices.Clone(p.data)
 	}
 	return slices.Clip(p.data), p.err
-}
-
-func (c *Carrier) updatesUse() (gas uint64) {
-	for i := range c.Updates {
-		gas += c.Updates[i].Uses
-	}
-	return gas
-}
-
-// uses writes the field that only the second guard has.
-func (p *packer) uses(layout Layout, gas uint64, raisable bool) {
-	if layout != Second {
-		return
-	}
-	field := 2 * gas
-	if raisable {
-		field++
-	}
-	p.number("twice the simulated gas", field, usesSize)
 }
 
 // share writes the shared bytes, and returns the place of each condition's call in them.
@@ -211,11 +181,10 @@ func (p *packer) short(number []byte) {
 }
 
 // member takes the places of its conditions' calls from the front of places, and returns the rest.
-func (p *packer) member(layout Layout, m *Member, places []int) []int {
+func (p *packer) member(m *Member, places []int) []int {
 	p.data = m.Ticket.appendTo(append(p.data, m.Mark[:]...))
 	p.number("a member's time", m.Until, 5)
 	p.number("the number of conditions", uint64(len(m.Conditions)), 1)
-	p.uses(layout, m.Uses, m.Raisable)
 	p.short(binary.BigEndian.AppendUint32(m.Set.appendTo(m.Prerequisite.appendTo(make([]byte, 0, wordSize))), m.Needs))
 	places = p.conditions(m.Conditions, places)
 	value := p.wei(&m.Value)
@@ -298,7 +267,7 @@ func ReportsOfLogs(guard, keeper common.Address, logs []*types.Log) (reports []R
 			own = append(own, log)
 			continue
 		}
-		if reports == nil && openingSize(log.Data) == len(log.Data) {
+		if reports == nil && len(log.Data) > 0 && openingSize(log.Data) == len(log.Data) {
 			own = nil
 			continue
 		}
@@ -316,6 +285,9 @@ func ReportsOfLogs(guard, keeper common.Address, logs []*types.Log) (reports []R
 func (c *Carrier) MemberReports(reports []Report) ([]Report, error) {
 	members := slices.DeleteFunc(slices.Clone(reports), func(r Report) bool { return r.Mark == nil })
 	stopped := len(members) > 0 && members[len(members)-1].Outcome == NotReached
+	if stopped && c.Opened && *members[0].Mark == (Mark{}) && len(members) == 1 { // The gas ran out before the opener.
+		members = nil
+	}
 	if len(members) > len(c.Members) || len(members) < len(c.Members) && !stopped {
 		return nil, ErrMalformed
 	}

@@ -55,8 +55,6 @@ func (c *Call) MayHaveRunOut(used uint64) bool { return used >= c.Gas-c.Gas/4 }
 type Update struct {
 	Call
 	Value uint256.Int
-	// Uses is as a Member's.
-	Uses uint64
 }
 
 // Equal reports whether two updates do the same.

@@ -15,23 +15,15 @@ var ErrNoCarrier = errors.New("it is no carrier")
 // anything else in them. The result shares its calls' data with calldata.
 func DecodeCarrier(calldata []byte) (*Carrier, error) {
 	u := unpacker{whole: calldata, rest: calldata, short: new(bool)}
-	c := &Carrier{Layout: GuardsLayout(u.take(selectorSize)), Reserve: u.number(3)}
-	if c.Layout == Second {
-		c.Raise = u.number(usesSize)
-	}
+	u.take(selectorSize)
+	c := &Carrier{Reserve: u.number(3)}
 	u.section() // Each call names its part of the shared bytes.
 	for updates := u.section(); updates.more(); {
-		update := Update{Value: updates.word(16)}
-		update.Uses, _ = updates.uses(c.Layout)
-		update.Call = updates.call()
-		c.Updates = append(c.Updates, update)
+		c.Updates = append(c.Updates, Update{Value: updates.word(16), Call: updates.call()})
 	}
-	c.Raise -= min(c.updatesUse(), c.Raise)
-	if rest, opened := bytes.CutPrefix(u.rest, opener[:]); opened && c.Layout == First {
-		c.Layout, u.rest = FirstOpened, rest
-	}
+	u.rest, c.Opened = bytes.CutPrefix(u.rest, opener[:])
 	for u.more() {
-		c.Members = append(c.Members, u.section().member(c.Layout))
+		c.Members = append(c.Members, u.section().member())
 	}
 	if again, err := c.Encode(); err != nil || !bytes.Equal(again, calldata) {
 		return nil, ErrNoCarrier
@@ -84,19 +76,10 @@ func (u *unpacker) condition() Condition {
 	return Condition{Call: u.from(u.number(3)).call(), Word: uint32(u.number(2)), Accepts: Accepts(u.number(1)), Bound: u.shortNumber()}
 }
 
-func (u *unpacker) uses(layout Layout) (gas uint64, raisable bool) {
-	if layout != Second {
-		return 0, false
-	}
-	field := u.number(usesSize)
-	return field / 2, field%2 == 1
-}
-
-func (u *unpacker) member(layout Layout) (m Member) {
+func (u *unpacker) member() (m Member) {
 	copy(m.Mark[:], u.take(uint64(len(m.Mark))))
 	m.Ticket, m.Until = u.ticket(), u.number(5)
 	count := u.number(1)
-	m.Uses, m.Raisable = u.uses(layout)
 	word := new(u.shortNumber()).Bytes32()
 	const tiesSize = 28
 	ties := unpacker{rest: word[wordSize-tiesSize:], short: u.short}

@@ -13,21 +13,17 @@ import (
 )
 
 func TestACarrierDecodesFromItsOwnBytesAndFromNoOthers(t *testing.T) {
-	for layout := range contracts.Second + 1 {
-		testDecoding(t, layout)
-	}
+	testDecoding(t, false)
+	testDecoding(t, true)
 }
 
-func testDecoding(t *testing.T, layout contracts.Layout) {
+func testDecoding(t *testing.T, opened bool) {
 	call := contracts.Call{To: common.Address{1}, Gas: 2, Data: []byte{3, 4}, Tail: []byte{5, 6}}
 	condition := contracts.Condition{Call: contracts.Call{To: common.Address{7}, Gas: 8}, Word: 9, Accepts: contracts.Less, Bound: uint256.Int{1, 2, 3, 4}}
-	want := &contracts.Carrier{Reserve: 10, Updates: []contracts.Update{{Call: call, Value: uint256.Int{11}}}, Members: []contracts.Member{{Call: call}, {
+	want := &contracts.Carrier{Opened: opened, Reserve: 10, Updates: []contracts.Update{{Call: call, Value: uint256.Int{11}}}, Members: []contracts.Member{{Call: call}, {
 		Mark: contracts.Mark{12}, Ticket: contracts.Ticket{Series: 13, Number: 14}, Set: contracts.Ticket{Series: 15}, Prerequisite: contracts.Ticket{Number: 16},
 		Until: 17, Needs: 1, Conditions: []contracts.Condition{condition, condition}, Call: call, Value: uint256.Int{18, 19}, Postconditions: []contracts.Condition{condition},
 	}}}
-	if want.Layout = layout; layout == contracts.Second {
-		want.Raise, want.Updates[0].Uses, want.Members[0].Uses, want.Members[1].Raisable = 20, 21, 22, true
-	}
 	data := must.Get(want.Encode())
 	if got, err := contracts.DecodeCarrier(data); !reflect.DeepEqual(got, want) {
 		t.Fatalf("got %+v and %v", got, err)

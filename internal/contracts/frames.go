@@ -15,7 +15,7 @@ var framesHex string
 // FramesCode returns the runtime bytecode of Frames.sol. It is installed where the lens is, so a provider must allow only one address.
 var FramesCode = sync.OnceValue(func() []byte { return code(framesHex) })
 
-// KeeperSlot returns where either guard stores whether an address is a keeper.
+// KeeperSlot returns where the guard stores whether an address is a keeper.
 func KeeperSlot(keeper common.Address) common.Hash {
 	const keepers = 2
 	return crypto.Keccak256Hash(common.LeftPadBytes(keeper[:], wordSize), common.LeftPadBytes([]byte{keepers}, wordSize))

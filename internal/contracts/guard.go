@@ -15,11 +15,6 @@ var (
 	guardHex string
 	//go:embed guard.creation.hex
 	guardCreationHex string
-	// The first guard's code is never compiled again. Its source is that of version 7.
-	//go:embed guard1.hex
-	firstGuardHex string
-	//go:embed guard1.creation.hex
-	firstGuardCreationHex string
 	//go:embed guard.abi.json
 	guardJSON string
 )
@@ -32,21 +27,12 @@ var guardABI = sync.OnceValue(func() abi.ABI {
 	return parsed
 })
 
-// GuardCode returns the code of every guard that takes carriers of this layout, whoever owns it.
-func (l Layout) GuardCode() []byte {
-	if l == Second {
-		return code(guardHex)
-	}
-	return code(firstGuardHex)
-}
+// GuardCode returns the code that every guard has, whoever owns it.
+func GuardCode() []byte { return code(guardHex) }
 
-// DeployGuard is the data of a transaction that creates such a guard.
-func (l Layout) DeployGuard(owner common.Address, keepers []common.Address) []byte {
-	creation := firstGuardCreationHex
-	if l == Second {
-		creation = guardCreationHex
-	}
-	return append(code(creation), guardCall("", owner, keepers)...)
+// DeployGuard is the data of a transaction that creates a guard.
+func DeployGuard(owner common.Address, keepers []common.Address) []byte {
+	return append(code(guardCreationHex), guardCall("", owner, keepers)...)
 }
 
 // SetKeeper is the owner's call that lists a keeper, or takes one off the list.

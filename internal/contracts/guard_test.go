@@ -35,7 +35,7 @@ func (r *rig) bothWays(call contracts.Call) []contracts.Member {
 // framed is what the guard sends itself to make a call in a frame of its own.
 func framed(m contracts.Member) []byte {
 	carrier := must.Get(carrierOf(m).Encode())
-	const head, value, call = 14, 1, 32
+	const head, value, call = 10, 1, 32
 	return slices.Concat(crypto.Keccak256([]byte("callOrUndo()"))[:4], carrier[4:head], carrier[len(carrier)-value-call-len(m.Call.Data):])
 }
 
@@ -338,7 +338,7 @@ func TestWhatDoesNotFitTheFormatIsRefused(t *testing.T) {
 }
 
 func TestTheGuardsCodeCannotChangeOrRunAnothers(t *testing.T) {
-	code := contracts.Second.GuardCode()
+	code := contracts.GuardCode()
 	for at := 0; at < len(code); at++ {
 		switch op := vm.OpCode(code[at]); {
 		case op.IsPush():

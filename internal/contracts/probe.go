@@ -12,10 +12,10 @@ const (
 // Probe returns the data of a carrier that tests a node or a keeper, and is only simulated. Its member asks for all that is left of
 // a transaction's gas, and calls an address without code. So the guard reaches it only on a node that gives a simulation that much,
 // and returns any value that came with it to the keeper. gas is at least LeastProbeGas.
-func (l Layout) Probe(gas uint64) []byte {
+func Probe(gas uint64) []byte {
 	spare := gas - probeOverhead
 	member := Member{Ticket: Ticket{Series: math.MaxUint64}, Until: 1<<40 - 1, Call: Call{To: LensAddress, Gas: spare - spare/64}}
-	data, _ := (&Carrier{Layout: l, Members: []Member{member}}).Encode() // Only a limit of over 32 bits is refused, and the guard then reverts.
+	data, _ := (&Carrier{Members: []Member{member}}).Encode() // Only a limit of over 32 bits is refused, and the guard then reverts.
 	return data
 }
 

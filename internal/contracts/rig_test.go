@@ -85,9 +85,9 @@ func onAnvil(t *testing.T) *rig {
 
 func deploy(t *testing.T, node *ethclient.Client, mine func()) *rig {
 	r := &rig{T: t, node: node, mine: mine, nonces: map[common.Address]uint64{}}
-	r.guard = r.send(stranger, nil, 0, ample, contracts.Second.DeployGuard(owner.address, []common.Address{keeper.address})).ContractAddress
+	r.guard = r.send(stranger, nil, 0, ample, contracts.DeployGuard(owner.address, []common.Address{keeper.address})).ContractAddress
 	r.puppet = r.send(stranger, nil, 0, ample, common.FromHex(strings.TrimSpace(string(must.Get(os.ReadFile("testdata/puppet.hex")))))).ContractAddress
-	if !bytes.Equal(must.Get(node.CodeAt(t.Context(), r.guard, nil)), contracts.Second.GuardCode()) {
+	if !bytes.Equal(must.Get(node.CodeAt(t.Context(), r.guard, nil)), contracts.GuardCode()) {
 		t.Fatal("the guard was not deployed with its published code")
 	}
 	return r
@@ -156,7 +156,7 @@ func (r *rig) member(call contracts.Call) contracts.Member {
 }
 
 func carrierOf(members ...contracts.Member) *contracts.Carrier {
-	return &contracts.Carrier{Layout: contracts.Second, Reserve: contracts.ReserveFor(newSlot), Members: members}
+	return &contracts.Carrier{Opened: true, Reserve: contracts.ReserveFor(newSlot), Members: members}
 }
 
 // carry mines a carrier, which must not revert, and returns all its reports.

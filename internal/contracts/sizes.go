@@ -1,17 +1,12 @@
 package contracts
 
-// The most bytes of a member, a condition and an update, beside their calls' data. A carrier adds its layout's Bytes.
+// The most bytes of a carrier without members, and of a member, a condition and an update beside their calls' data.
 const (
-	MemberBytes    = 155
+	CarrierBytes   = 13 + len(opener)
+	MemberBytes    = 151
 	ConditionBytes = 71
-	UpdateBytes    = 52
+	UpdateBytes    = 48
 )
-
-// Bytes returns the size of a carrier without members.
-func (l Layout) Bytes() int {
-	const head = 13
-	return head + [...]int{FirstOpened: len(opener), Second: usesSize}[l]
-}
 
 // Size returns the most bytes that the member can take, whatever its tickets are.
 func (m *Member) Size() int {

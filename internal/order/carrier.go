@@ -110,7 +110,7 @@ func (s *Spec) Meaning(outcome contracts.Outcome, condition int) contracts.Outco
 
 // Carrier returns what the guard is sent in a slot. specs are the members', in their order.
 func (m *Manifest) Carrier(specs []*Spec, secret *MarkSecret, slot Slot) (*contracts.Carrier, error) {
-	carrier := &contracts.Carrier{Layout: m.Layout, Reserve: m.Reserve, Members: make([]contracts.Member, len(m.Members))}
+	carrier := &contracts.Carrier{Opened: m.Opened, Reserve: m.Reserve, Members: make([]contracts.Member, len(m.Members))}
 	for i, spec := range specs {
 		needs, err := m.addUpdates(carrier, spec)
 		if err = cmp.Or(spec.Carriable(m.Guard), err); err != nil {

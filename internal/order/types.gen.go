@@ -3160,7 +3160,7 @@ func (z *Manifest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendUint8(o, uint8(z.Layout))
+	o = msgp.AppendBool(o, z.Opened)
 	o = msgp.AppendUint32(o, z.EnforcedGas)
 	o = msgp.AppendBytes(o, z.EnforcedReading)
 	return
@@ -3257,14 +3257,10 @@ func (z *Manifest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		{
-			var zb0004 uint8
-			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Layout")
-				return
-			}
-			z.Layout = contracts.Layout(zb0004)
+		z.Opened, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Opened")
+			return
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -3307,7 +3303,7 @@ func (z *Manifest) Msgsize() (s int) {
 	for za0002 := range z.Supplies {
 		s += z.Supplies[za0002].Msgsize()
 	}
-	s += msgp.Uint8Size + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.EnforcedReading)
+	s += msgp.BoolSize + msgp.Uint32Size + msgp.BytesPrefixSize + len(z.EnforcedReading)
 	return
 }
 

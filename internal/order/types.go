@@ -26,7 +26,6 @@ import (
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
 //msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Overhead Refused Told
 //msgp:replace contracts.Outcome with:uint8
-//msgp:replace contracts.Layout with:uint8
 
 type (
 	packedAddress [20]byte
@@ -341,8 +340,8 @@ type Manifest struct {
 	MaxFee uint256.Int
 	// Supplies has each feed that a member names. The ledger does not keep them, since the calldata has them.
 	Supplies []Supply
-	// Layout is that of the contracts.Carrier. It is zero before version 8.
-	Layout contracts.Layout
+	// Opened is as in a contracts.Carrier. It is false before version 8.
+	Opened bool
 	// EnforcedGas is the allowance of each enforced condition that states none. The ledger keeps only EnforcedReading, which it makes
 	// by ReadingData, for the checks before fee bumps.
 	EnforcedGas     uint32

@@ -179,6 +179,6 @@ func allEnded(ctx context.Context, api *client.Client) bool {
 }
 
 func (n *node) deployGuard(keepers ...common.Address) common.Address {
-	n.send(n.admin, types.DynamicFeeTx{Data: devnet.GuardFor(*nodes).DeployGuard(n.admin.address, keepers), Gas: setupGas})
+	n.send(n.admin, types.DynamicFeeTx{Data: contracts.DeployGuard(n.admin.address, keepers), Gas: setupGas})
 	return n.settle().ContractAddress
 }

@@ -16,7 +16,6 @@ import (
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/lab/carried"
-	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
@@ -98,9 +97,6 @@ func weighGuard(n *node) guardCost {
 		n.send(keeper, types.DynamicFeeTx{To: &to, Data: data, Gas: setupGas})
 		receipt := n.settle()
 		for _, log := range receipt.Logs {
-			if len(log.Data) == 0 { // It is the opening record.
-				continue
-			}
 			if outcome := must.Get(carried.DecodeRecord(log.Data)).Outcome; outcome != carried.Succeeded {
 				n.b.Fatal("a member is reported as", outcome)
 			}
@@ -113,11 +109,11 @@ func weighGuard(n *node) guardCost {
 	view := contracts.Call{To: target, Gas: smallGas, Data: pool.data("getUserAccountData", keeper.address)}
 	ticket := contracts.Ticket{Series: math.MaxUint64}
 	carry := func(conditions ...contracts.Condition) uint64 {
-		carrier := contracts.Carrier{Layout: devnet.GuardFor(*nodes), Reserve: contracts.ReserveFor(params.SstoreSetGas + params.ColdSloadCostEIP2929)}
+		carrier := contracts.Carrier{Reserve: contracts.ReserveFor(params.SstoreSetGas + params.ColdSloadCostEIP2929)}
 		for range size {
 			ticket.Number++
 			mark := contracts.Mark(slices.Repeat(crypto.Keccak256(call.Data), 2))
-			carrier.Members = append(carrier.Members, contracts.Member{Mark: mark, Ticket: ticket, Until: math.MaxUint32, Call: call, Conditions: conditions, Uses: 150_000})
+			carrier.Members = append(carrier.Members, contracts.Member{Mark: mark, Ticket: ticket, Until: math.MaxUint32, Call: call, Conditions: conditions})
 		}
 		return weigh(guard, must.Get(carrier.Encode())) / size
 	}

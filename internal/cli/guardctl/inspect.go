@@ -1,6 +1,7 @@
 package guardctl
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,8 +25,6 @@ type Inspection struct {
 	Unlisted []common.Address
 	// Faults say what is wrong, in a sentence each.
 	Faults []string
-	// Layout tells the first guard from the second.
-	Layout contracts.Layout
 	// isGuard means that the address has a guard's code.
 	isGuard bool
 }
@@ -47,18 +46,17 @@ func Inspect(ctx context.Context, url string, guard common.Address, keys []commo
 }
 
 func (in *Inspection) read(ctx context.Context, node *ethclient.Client, guard common.Address, keys []common.Address) error {
-	code, err := node.CodeAt(ctx, guard, nil)
-	in.Layout, in.isGuard = contracts.LayoutOfCode(crypto.Keccak256Hash(code))
-	switch {
+	switch code, err := node.CodeAt(ctx, guard, nil); {
 	case err != nil:
 		return err
 	case len(code) == 0:
 		in.fault("%s has no code", guard)
 		return nil
-	case !in.isGuard:
-		in.fault("the code of %s has the hash %s, and a guard's has %s", guard, crypto.Keccak256Hash(code), contracts.Second.CodeHash())
+	case !bytes.Equal(code, contracts.GuardCode()):
+		in.fault("the code of %s has the hash %s, and a guard's has %s", guard, crypto.Keccak256Hash(code), CodeHash())
 		return nil
 	}
+	in.isGuard = true
 	view := func(data []byte) (common.Hash, error) {
 		word, err := node.CallContract(ctx, ethereum.CallMsg{To: &guard, Data: data}, nil)
 		return common.BytesToHash(word), err
@@ -95,14 +93,6 @@ func (in *Inspection) Sound() string {
 	return fmt.Sprintf("it has the published code, every key is a keeper, and its owner is %s", in.Owner)
 }
 
-// Outdated says what replacing the guard would gain, or nothing.
-func (in *Inspection) Outdated() string {
-	if !in.isGuard || in.Layout == contracts.Second {
-		return ""
-	}
-	return "it is the first guard. The second, which needs version 8, takes a little less gas; see docs/guard.md#replace-the-guard"
-}
-
 // RequireCode fails unless some endpoint shows code at an address. A call to any other succeeds, and does nothing. No error repeats a URL.
 func RequireCode(ctx context.Context, urls []string, address common.Address) (err error) {
 	for i, url := range urls {
@@ -128,3 +118,6 @@ func codeAt(ctx context.Context, url string, address common.Address) ([]byte, er
 	defer chain.Close()
 	return chain.CodeAt(ctx, address, nil)
 }
+
+// CodeHash is that of every guard.
+func CodeHash() common.Hash { return crypto.Keccak256Hash(contracts.GuardCode()) }

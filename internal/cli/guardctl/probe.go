@@ -28,7 +28,7 @@ func (in *Inspection) tryRefund(ctx context.Context, node *ethclient.Client, gua
 		return err
 	}
 	call := map[string]any{
-		"from": keeper, "to": guard, "value": "0x1", "gas": hexutil.Uint64(contracts.LeastProbeGas), "data": hexutil.Bytes(in.Layout.Probe(contracts.LeastProbeGas)),
+		"from": keeper, "to": guard, "value": "0x1", "gas": hexutil.Uint64(contracts.LeastProbeGas), "data": hexutil.Bytes(contracts.Probe(contracts.LeastProbeGas)),
 	}
 	funds := map[common.Address]any{keeper: map[string]any{"balance": (*hexutil.Big)(big.NewInt(params.Ether))}}
 	err := node.Client().CallContext(ctx, new(hexutil.Bytes), "eth_call", call, "latest", funds)
@@ -40,7 +40,7 @@ func (in *Inspection) tryRefund(ctx context.Context, node *ethclient.Client, gua
 }
 
 // TryGas reports whether an endpoint gives a simulation the gas that the checks of guarded orders need. No error repeats the URL.
-func (in *Inspection) TryGas(ctx context.Context, url string, rules *policy.Rules, keeper common.Address) (needs uint64, given bool, err error) {
+func TryGas(ctx context.Context, url string, rules *policy.Rules, keeper common.Address) (needs uint64, given bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectLimit)
 	defer cancel()
 	node, err := ethclient.DialContext(ctx, url)
@@ -53,7 +53,7 @@ func (in *Inspection) TryGas(ctx context.Context, url string, rules *policy.Rule
 		return 0, false, errors.New(WithoutURL(err))
 	}
 	needs = rules.NeedsCap(uint64(head.GasLimit))
-	returned, err := node.CallContract(ctx, ethereum.CallMsg{From: keeper, To: &rules.Guard, Gas: needs, Data: in.Layout.Probe(needs)}, nil)
+	returned, err := node.CallContract(ctx, ethereum.CallMsg{From: keeper, To: &rules.Guard, Gas: needs, Data: contracts.Probe(needs)}, nil)
 	if err != nil {
 		return needs, false, errors.New(WithoutURL(err))
 	}

@@ -104,7 +104,7 @@ func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
 // simulate adds a run of a carrier. If it is ample, each member that gives no limit has all the gas there is.
 func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider, ample bool) *simulation {
 	s := &simulation{riders: riders, updates: map[*chain.Answer][]contracts.Report{}}
-	s.carrier = contracts.Carrier{Layout: terms.Manifest.Layout, Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
+	s.carrier = contracts.Carrier{Opened: terms.Manifest.Opened, Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
 	gas := terms.Cap
 	for i, r := range riders {
 		m := &s.carrier.Members[i]

@@ -139,7 +139,7 @@ func (c *Carriage) need(members []Passage) uint64 {
 	for i := range members {
 		whole.add(members[i].Rider)
 	}
-	size := uint64(c.Manifest.Layout.Bytes() + whole.bytes)
+	size := uint64(contracts.CarrierBytes + whole.bytes)
 	var kept uint64
 	for i := range members {
 		m := &members[i]

@@ -58,7 +58,7 @@ func (p *Plan) warm(terms *Carriage, signer common.Address, r *Rider) *simulatio
 	for i := range m.Conditions {
 		m.Conditions[i].Gas = min(m.Conditions[i].Gas, warmingGas)
 	}
-	s := &simulation{carrier: contracts.Carrier{Layout: terms.Manifest.Layout, Reserve: terms.Manifest.Reserve, Members: []contracts.Member{m}}}
+	s := &simulation{carrier: contracts.Carrier{Opened: terms.Manifest.Opened, Reserve: terms.Manifest.Reserve, Members: []contracts.Member{m}}}
 	p.addRun(s, terms, signer, terms.Cap)
 	p.Queries[s.query].Warms = true
 	return s
@@ -88,7 +88,7 @@ func (p *Passage) measureAlone(at aloneRun, answers []chain.Answer) bool {
 }
 
 // raises reports whether the ledger can keep a raise. Before version 8 the limit itself covers the run alone, at the cost of a further check.
-func (c *Carriage) raises() bool { return c.Manifest.Layout != contracts.First }
+func (c *Carriage) raises() bool { return c.Manifest.Opened }
 
 // raised returns the limit to sign for one that has passed its trial. The call keeps the gas that it had to spare there, and a margin on all its work.
 func (p *Passage) raised(sizing *Sizing, tried uint64) uint64 {

@@ -31,7 +31,7 @@ func (p *Plan) runView(terms *Carriage, signer common.Address, r *Rider) *viewRu
 	if r.Unread > len(conditions)+len(r.member.Postconditions) {
 		return nil
 	}
-	s := &simulation{carrier: contracts.Carrier{Layout: terms.Manifest.Layout, Reserve: terms.Manifest.Reserve}}
+	s := &simulation{carrier: contracts.Carrier{Opened: terms.Manifest.Opened, Reserve: terms.Manifest.Reserve}}
 	add := func(ticket uint32, m contracts.Member) {
 		m.Ticket, m.Until, m.Needs = contracts.Ticket{Series: unusedSeries, Number: ticket}, r.member.Until, r.needs(&s.carrier)
 		s.carrier.Members = append(s.carrier.Members, m)

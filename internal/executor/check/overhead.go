@@ -3,12 +3,13 @@ package check
 import (
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // Overhead returns what a carrier of one member that has passed can cost beside that member's call. It also returns that carrier's bytes.
 func (c *Carriage) Overhead(p *Passage) (overhead order.Overhead, bytes int) {
-	bytes = c.Manifest.Layout.Bytes() + p.size()
+	bytes = contracts.CarrierBytes + p.size()
 	size := uint64(bytes)
 	gas := p.member.Overhead(c.Manifest.Reserve, p.Uses, p.Spec.OCO != "") + size*params.TxDataNonZeroGasEIP2028
 	for _, supply := range p.supplies {

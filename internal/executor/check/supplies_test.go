@@ -25,7 +25,7 @@ func TestACarrierTakesOnlyTheRidersWhoseFeedsFit(t *testing.T) {
 		"many large feeds": {riders, order.MaxAppended, 7},
 		"many small feeds": {riders, 100, contracts.MaxUpdates},
 	} {
-		terms := &Carriage{Gas: Gas{Most: 1 << 24}, Cap: 1 << 24, Bytes: 127 << 10, Manifest: order.Manifest{Guard: common.Address{1}, Layout: contracts.Second}}
+		terms := &Carriage{Gas: Gas{Most: 1 << 24}, Cap: 1 << 24, Bytes: 127 << 10, Manifest: order.Manifest{Guard: common.Address{1}, Opened: true}}
 		for i := range c.feeds {
 			supply := order.Supply{Feed: order.Feed{ID: strconv.Itoa(i)}, Data: bytes.Repeat([]byte{byte(i)}, c.size), Update: &order.Update{Gas: 100_000}}
 			terms.Manifest.Supplies = append(terms.Manifest.Supplies, supply)
@@ -39,7 +39,7 @@ func TestACarrierTakesOnlyTheRidersWhoseFeedsFit(t *testing.T) {
 		fitting, size := terms.Fitting(all)
 		terms.Manifest.Members = slices.Repeat([]order.Member{longest}, len(fitting))
 		sent := must.Get(terms.Manifest.Call(specs[:len(fitting)], &order.MarkSecret{}, order.Slot{}))
-		if len(fitting) != c.fit || len(sent.Data) != contracts.Second.Bytes()+size {
+		if len(fitting) != c.fit || len(sent.Data) != contracts.CarrierBytes+size {
 			t.Errorf("%s: %d fit in %d bytes, and their carrier has %d", name, len(fitting), size, len(sent.Data))
 		}
 	}

@@ -55,7 +55,7 @@ func leavesUnreached(records []byte) bool {
 
 // probeFor returns a probe of so much gas, with a query's keeper and guard.
 func probeFor(q *chain.Query, gas uint64) *chain.Query {
-	return &chain.Query{Kind: chain.Call, Carrier: true, From: q.From, Call: order.Call{To: q.Call.To, Data: contracts.GuardsLayout(q.Call.Data).Probe(gas)}, Gas: gas}
+	return &chain.Query{Kind: chain.Call, Carrier: true, From: q.From, Call: order.Call{To: q.Call.To, Data: contracts.Probe(gas)}, Gas: gas}
 }
 
 // refusesForGas reports whether the endpoint refuses a probe again, in whatever words, while it runs one with little gas.

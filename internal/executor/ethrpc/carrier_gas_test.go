@@ -28,9 +28,9 @@ func TestANodeWhoseCapIsUnderAWholeCarriersGasAnswersForNone(t *testing.T) {
 		"under Amsterdam": {gethtest.Options{Amsterdam: true}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c.options.Contracts = types.GenesisAlloc{guard: {Code: contracts.Second.GuardCode(), Storage: map[common.Hash]common.Hash{listed: {31: 1}}}}
+			c.options.Contracts = types.GenesisAlloc{guard: {Code: contracts.GuardCode(), Storage: map[common.Hash]common.Hash{listed: {31: 1}}}}
 			client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, c.options).URL)
-			small := order.Call{To: guard, Data: contracts.Second.Probe(contracts.LeastProbeGas)}
+			small := order.Call{To: guard, Data: contracts.Probe(contracts.LeastProbeGas)}
 			for range 2 {
 				answers := client.Read(t.Context(), client.headAt(t, 0).BlockRef, []chain.Query{
 					{Kind: chain.Call, Carrier: true, From: keeper, Call: small, Gas: params.MaxTxGas, NeedsCap: params.MaxTxGas},
@@ -48,12 +48,12 @@ func TestANodeWhoseCapIsUnderAWholeCarriersGasAnswersForNone(t *testing.T) {
 func TestACapThatFallsIsFoundByTheCarrierAfterOneThatItHasCutShort(t *testing.T) {
 	guard, keeper := common.Address{0x9d}, common.Address{0xee}
 	node := gethtest.Start(t, gethtest.Options{GasCap: 10_000_000, Contracts: types.GenesisAlloc{
-		guard: {Code: contracts.Second.GuardCode(), Storage: map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}}},
+		guard: {Code: contracts.GuardCode(), Storage: map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}}},
 	}})
 	client := start(t, profileOf(gethtest.ChainID), node.URL)
 	at := client.headAt(t, 0).BlockRef
 	client.locked(func(now time.Time) { client.remotes[0].NoteGas(params.MaxTxGas, true, now) })
-	hungry := probeFor(&chain.Query{From: keeper, Call: order.Call{To: guard, Data: contracts.Second.Probe(contracts.LeastProbeGas)}}, params.MaxTxGas)
+	hungry := probeFor(&chain.Query{From: keeper, Call: order.Call{To: guard, Data: contracts.Probe(contracts.LeastProbeGas)}}, params.MaxTxGas)
 	hungry.NeedsCap = params.MaxTxGas
 	for _, want := range []chain.Limit{0, chain.LowCap} {
 		if got := client.Read(t.Context(), at, []chain.Query{*hungry})[0]; got.Limit != want {

@@ -41,7 +41,7 @@ func TestARunThatWarmsSparesTheNextOnesNoMoreThanItUses(t *testing.T) {
 		reads.Push(slot).Op(vm.SLOAD, vm.POP)
 	}
 	client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, gethtest.Options{Funded: []common.Address{keeper}, Contracts: types.GenesisAlloc{
-		guard: {Code: contracts.Second.GuardCode(), Storage: map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}}}, view: {Code: reads.Return(0, 32).Bytes()},
+		guard: {Code: contracts.GuardCode(), Storage: map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}}}, view: {Code: reads.Return(0, 32).Bytes()},
 	}}).URL)
 	var queries []chain.Query
 	for i, ticket := range []uint32{1, 2, 1, 1} {
@@ -49,7 +49,7 @@ func TestARunThatWarmsSparesTheNextOnesNoMoreThanItUses(t *testing.T) {
 		if ticket == 2 {
 			m.Conditions, m.Call.To = []contracts.Condition{{Call: m.Call, Accepts: contracts.Equal}}, contracts.LensAddress
 		}
-		data := must.Get((&contracts.Carrier{Layout: contracts.Second, Members: []contracts.Member{m}}).Encode())
+		data := must.Get((&contracts.Carrier{Opened: true, Members: []contracts.Member{m}}).Encode())
 		queries = append(queries, chain.Query{Kind: chain.Call, Carrier: true, From: keeper, Call: order.Call{To: guard, Data: data}, Gas: params.MaxTxGas, Joins: i > 0, Warms: ticket == 2})
 	}
 	var used []uint64
@@ -72,7 +72,7 @@ func TestRunsThatShareACallGiveTheRecordsThatEachDoesApart(t *testing.T) {
 		most, calls int
 	}
 	run := func(s scene, limit, gas uint64, data ...[]byte) chain.Query {
-		c := contracts.Carrier{Layout: contracts.Second}
+		c := contracts.Carrier{Opened: true}
 		for i := range data {
 			call := contracts.Call{To: venue, Gas: limit, Data: data[i]}
 			if len(data) == 1 {
@@ -98,7 +98,7 @@ func TestRunsThatShareACallGiveTheRecordsThatEachDoesApart(t *testing.T) {
 			t.Parallel()
 			keepers := map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}, contracts.KeeperSlot(poor): {31: 1}}
 			options := gethtest.Options{GasCap: s.cap, Funded: []common.Address{keeper}, Contracts: types.GenesisAlloc{
-				guard: {Code: contracts.Second.GuardCode(), Storage: keepers}, venue: {Code: nosyVenue()}, burner: {Code: []byte{byte(vm.INVALID)}},
+				guard: {Code: contracts.GuardCode(), Storage: keepers}, venue: {Code: nosyVenue()}, burner: {Code: []byte{byte(vm.INVALID)}},
 				poor: {Balance: big.NewInt(40_000_000 * 10 * params.GWei)},
 			}}
 			client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, options).URL)

@@ -49,7 +49,6 @@ func (l *Lane) carriage(head *chain.Head) *check.Carriage {
 	terms.AmplyPaid = func(p *check.Passage) bool { return l.amplyPaid(terms, p) }
 	terms.Manifest = order.Manifest{
 		Guard:   l.guarding.verified,
-		Layout:  l.guarding.layout,
 		Reserve: guards.ReserveFor(max(prices.NewSlot, min(l.slotPrice, dearestSlot)+params.ColdSloadCostEIP2929)),
 		Until:   l.chainTime(head) + uint64(max(carrierLife, carrierBlocks*profile.BlockTime)/time.Second),
 		ViewGas: cmp.Or(profile.ViewGas, uint32(terms.Generous())),
@@ -88,10 +87,7 @@ func (l *Lane) checkCarriers(b *batch, room int) {
 	sizes := b.Carriers[:min(room, len(b.Carriers))]
 	j := l.beginIntake(b, b.Items, len(sizes))
 	c := &carrying{Lane: l, job: j, batch: b, terms: l.suppliedCarriage(&j.head, &b.fetching), funds: l.spare()}
-	j.carrying, c.terms.Deal = c, b.Deal
-	if c.terms.Manifest.Layout == guards.First && b.Version >= guards.LayoutsFrom {
-		c.terms.Manifest.Layout = guards.FirstOpened
-	}
+	j.carrying, c.terms.Deal, c.terms.Manifest.Opened = c, b.Deal, b.Version >= guards.OpenedFrom
 	if l.cfg.Profile.ViewGas == 0 && !slices.ContainsFunc(b.Items, func(item wire.Item) bool { return item.Unread != 0 }) { // A view that lacks more gets it in its next check.
 		c.terms.Manifest.ViewGas = uint32(max(c.terms.Modest(), order.MinViewGas))
 	}
@@ -119,8 +115,6 @@ func (c *carrying) board(items []wire.Item) (riders []*check.Rider) {
 		item := &items[i]
 		lack, value := c.batch.lack(item.Spec), valueToJoin(c.terms, item.Spec, riders)
 		switch rider, err := c.terms.Board(item); {
-		case c.terms.Manifest.Layout == guards.Second && c.batch.Version < guards.LayoutsFrom:
-			c.delay(item, &slot.Delay{Detail: secondGuardTooSoon})
 		case item.Spec.Enforces() && c.predates(c.job.head.Number, item):
 			c.batch.verdicts = append(c.batch.verdicts, c.early(item))
 		case lack != nil:

@@ -19,10 +19,9 @@ import (
 const catchUp = "5f5460043503516004355f55"
 
 // The members ahead may be skipped on chain. A venue that catches the failure would then leave the next confirmed with no trade.
-func TestUnderTheFirstGuardAMembersLimitCoversTheWorkThatThoseAheadHaveDoneForIt(t *testing.T) {
+func TestAMembersLimitCoversTheWorkThatThoseAheadHaveDoneForIt(t *testing.T) {
 	for _, maxFee := range []uint64{0, params.Ether / 2} {
 		r := newGuardRig(t)
-		r.deployGuard(guards.First)
 		r.evm.SetCode(r.puppet, common.FromHex(catchUp), tracing.CodeChangeUnspecified)
 		last := with(r.spec(0, "spew", 900_000), func(s *order.Spec) { s.MaxFee = uint256.Int{maxFee} })
 		specs := []*order.Spec{r.spec(400_000, "spew", 300_000), r.spec(400_000, "spew", 600_000), r.spec(400_000, "spew", 900_000), last}
@@ -98,7 +97,7 @@ func TestTheCapThatIsRequiredIsEnough(t *testing.T) {
 		r.cfg.Policy.MaxGas = maxGas
 		needs := r.cfg.Policy.NeedsCap(r.head.GasLimit)
 		passes := func(gas uint64) bool {
-			return guards.ProbeOutcome(must.Get(r.call(r.keeper, order.Call{To: r.guard, Data: guards.Second.Probe(needs)}, gas))) == guards.NoCode
+			return guards.ProbeOutcome(must.Get(r.call(r.keeper, order.Call{To: r.guard, Data: guards.Probe(needs)}, gas))) == guards.NoCode
 		}
 		if !passes(needs) {
 			t.Fatalf("a cap of %d fails its own test", needs)

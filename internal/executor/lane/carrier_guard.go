@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	guards "github.com/kestrel-perps/kestrel/internal/contracts"
@@ -16,15 +17,13 @@ import (
 // A guard that could not be read is read again after guardRetry, one that is wrong after wrongGuardRetry, and a sound one after relearnAfter.
 const guardRetry, wrongGuardRetry = 250 * time.Millisecond, 2 * time.Second
 
-const secondGuardTooSoon = "its chain has the second guard, which needs a cluster of version 8; run `kestrel upgrade`, or name the first guard again"
+var guardCodeHash = crypto.Keccak256(guards.GuardCode())
 
 // guarding is what the lane knows of its chain's guard.
 type guarding struct {
 	// address is the configured one. verified is that too, or zero, and trouble then says why, if that is known.
 	address, verified common.Address
 	trouble           string
-	// layout is First or Second. It is a guess until the guard's code has been read.
-	layout guards.Layout
 	// usualUse and usualAlone are a little more than the members of the last carrier took on average, there and alone.
 	usualUse, usualAlone uint64
 	// refusesRefund means that the key has been seen to, and not seen to take one since.
@@ -48,7 +47,7 @@ func (l *Lane) stepGuard() {
 		return
 	}
 	if g.address != l.cfg.Policy.Guard {
-		*g = guarding{address: l.cfg.Policy.Guard, layout: guards.Second}
+		*g = guarding{address: l.cfg.Policy.Guard}
 	}
 	if !l.cfg.Policy.HasGuard() || !l.abreast || g.read != 0 || l.now < g.readAt {
 		return
@@ -56,7 +55,7 @@ func (l *Lane) stepGuard() {
 	if g.isRoutine() && (l.lacksCredit() || l.line.Stuck(&l.view)) { // It would take the quota that a no-op needs.
 		return
 	}
-	refund := order.Call{To: g.address, Data: g.layout.Probe(guards.LeastProbeGas)}
+	refund := order.Call{To: g.address, Data: guards.Probe(guards.LeastProbeGas)}
 	if !l.state.Balance.IsZero() { // Otherwise nodes refuse the call. Each check of a carrier with a value tries a refund too.
 		refund.Value.SetOne()
 	}
@@ -77,7 +76,6 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	}
 	code, keeper, refund := &answers[0], &answers[1], &answers[3]
 	l.noteSlotPrice(&answers[2], l.now)
-	layout, isGuard := guards.LayoutOfCode(common.BytesToHash(code.Data))
 	wrong := func(format string, args ...any) {
 		g.verified, g.trouble, g.readAt = common.Address{}, fmt.Sprintf(format, args...), l.now+wrongGuardRetry
 	}
@@ -88,10 +86,8 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	case !settled(code):
 	case !code.Number.IsZero():
 		wrong("there is no code at the guard's address, %s", g.address)
-	case !isGuard:
-		wrong("the code at %s is not the guard's: its hash is %#x, and should be %#x", g.address, code.Data, guards.Second.CodeHash())
-	case layout != g.layout: // It has refused the probe.
-		g.layout, g.readAt = layout, l.now
+	case !bytes.Equal(code.Data, guardCodeHash):
+		wrong("the code at %s is not the guard's: its hash is %#x, and should be %#x", g.address, code.Data, guardCodeHash)
 	case !settled(keeper):
 	case common.BytesToHash(keeper.Data) == common.Hash{}:
 		wrong("%s is no keeper of the guard at %s", l.state.ID.Signer, g.address)

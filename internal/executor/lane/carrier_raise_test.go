@@ -151,7 +151,6 @@ func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T
 	var traded, cheatedUnraised, updates int
 	for seed := range uint64(*quietSeeds) {
 		v := quietVenue{newGuardRig(t), rand.New(rand.NewPCG(seed, 0))}
-		v.deployGuard([]guards.Layout{guards.First, guards.Second}[seed%2])
 		v.alter = func(q *chain.Query, a *chain.Answer) {
 			if v.answer(q, a); q.Kind == chain.Fetch {
 				a.Data = []byte("a price")
@@ -181,12 +180,10 @@ func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T
 
 func TestEachMemberWithoutALimitRunsAloneAndAllRunsMayShareACall(t *testing.T) {
 	for _, c := range []struct {
-		layout guards.Layout
-		value  uint64
-		calls  int
-	}{{guards.Second, 0, 1}, {guards.First, 0, 1}, {guards.Second, 1, 3}} {
+		value uint64
+		calls int
+	}{{0, 1}, {1, 3}} {
 		r, calls := newGuardRig(t), 0
-		r.deployGuard(c.layout)
 		r.alter = func(q *chain.Query, a *chain.Answer) {
 			if r.answer(q, a); q.Carrier && !q.Joins {
 				calls++
@@ -206,7 +203,6 @@ func TestEachMemberWithoutALimitRunsAloneAndAllRunsMayShareACall(t *testing.T) {
 func TestBeforeVersion8ALimitCoversTheRunAloneWithNoRaise(t *testing.T) {
 	const due = 2_000_000
 	v := quietVenue{guardRig: newGuardRig(t)}
-	v.deployGuard(guards.First)
 	v.setCell(v.evm, 0, due/55)
 	specs := []*order.Spec{v.spec(0, "waiveQuietly", 10, 0, 99), v.spec(0, "tradeQuietly", 11, 1, 99, 99, 0, 0)}
 	at7 := func() []order.ID { return v.hand(&wire.Work{Carriers: []int{2}, Version: 7}, specs) }
@@ -217,16 +213,11 @@ func TestBeforeVersion8ALimitCoversTheRunAloneWithNoRaise(t *testing.T) {
 	}
 }
 
-func TestAClusterOfVersion7SendsTheSecondGuardNothingAndTheFirstNoOpener(t *testing.T) {
+func TestACarrierHasAnOpenerFromVersion8(t *testing.T) {
 	r := newGuardRig(t)
-	at7 := func() []order.ID { return r.hand(&wire.Work{Carriers: []int{1}, Version: 7}, []*order.Spec{r.trade()}) }
-	r.expectSigned(at7())
-	r.expect(1, order.Undecided, wire.OneView, "needs a cluster of version 8")
-	r.deployGuard(guards.First)
-	if r.expectSigned(at7(), 1); r.signed[0].Manifest.Layout != guards.First {
-		t.Errorf("it has layout %d", r.signed[0].Manifest.Layout)
-	}
-	if r.expectSigned(r.carry(r.trade()), 1); r.signed[0].Manifest.Layout != guards.FirstOpened {
-		t.Errorf("at version 8 it has layout %d", r.signed[0].Manifest.Layout)
+	for version, opened := range map[uint8]bool{7: false, 8: true} {
+		if r.expectSigned(r.hand(&wire.Work{Carriers: []int{1}, Version: version}, []*order.Spec{r.trade()}), 1); r.signed[0].Manifest.Opened != opened {
+			t.Errorf("at version %d it signed %+v", version, r.signed[0].Manifest)
+		}
 	}
 }

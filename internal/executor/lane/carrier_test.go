@@ -52,12 +52,8 @@ func newGuardRig(t *testing.T) *guardRig {
 	r.world, r.alter, r.confirms, r.head.Time = r, r.answer, true, 1_800_000_000
 	r.state.Lane.ID.Signer, r.state.Lane.NextTicket, r.state.MarkSecret = r.keeper, order.Ticket{Series: 9}, &order.MarkSecret{1}
 	r.tell()
-	r.deployGuard(guards.Second)
+	r.useGuard(r.deploy(guards.DeployGuard(common.Address{1}, []common.Address{r.keeper})))
 	return r
-}
-
-func (r *guardRig) deployGuard(layout guards.Layout) {
-	r.useGuard(r.deploy(layout.DeployGuard(common.Address{1}, []common.Address{r.keeper})))
 }
 
 func (r *guardRig) deploy(code []byte) common.Address {
@@ -152,7 +148,7 @@ func (r *guardRig) carry(specs ...*order.Spec) []order.ID {
 
 func (r *guardRig) hand(work *wire.Work, specs []*order.Spec) (members []order.ID) {
 	r.t.Helper()
-	work.Batch, work.Guard, work.Version = r.ready.Batch+1, r.guard, cmp.Or(work.Version, guards.LayoutsFrom)
+	work.Batch, work.Guard, work.Version = r.ready.Batch+1, r.guard, cmp.Or(work.Version, guards.OpenedFrom)
 	for i, spec := range specs {
 		id := order.ID(i + 1)
 		spec.Key, work.Aside = strconv.Itoa(i), work.Aside || spec.Fetches()
@@ -310,7 +306,7 @@ func TestNothingGoesToAGuardThatIsNotVerified(t *testing.T) {
 	r := newGuardRig(t)
 	sound := r.guard
 	for detail, guard := range map[string]common.Address{
-		"no code": {0xab}, "not the guard's": r.puppet, "no keeper": r.deploy(guards.Second.DeployGuard(common.Address{1}, nil)),
+		"no code": {0xab}, "not the guard's": r.puppet, "no keeper": r.deploy(guards.DeployGuard(common.Address{1}, nil)),
 	} {
 		if r.useGuard(guard); len(r.carry(r.trade())) > 0 || r.ready.Guard != (common.Address{}) || !strings.Contains(r.ready.GuardTrouble, detail) {
 			t.Errorf("%s: it signed %d, and says %+v", detail, len(r.signed), r.ready)

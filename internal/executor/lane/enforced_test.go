@@ -76,20 +76,17 @@ func TestAllOfACarriersEnforcedConditionsTakeOneSimulation(t *testing.T) {
 
 // The puppet enforces nothing, so only the reading can show that a condition is false.
 func TestAFalseConditionIsNamedByItsPlaceWhoeverEnforcesIt(t *testing.T) {
-	for _, layout := range []guards.Layout{guards.First, guards.Second} {
-		for enforcedBits := range 8 {
-			for untrue, name := range []string{"trigger", "preconditions[0]", "preconditions[1]"} {
-				r := newGuardRig(t)
-				r.deployGuard(layout)
-				conditions := []order.Condition{r.cellIs(0), r.cellIs(0), r.cellIs(0)}
-				conditions[untrue] = r.cellIs(7)
-				for i := range conditions {
-					conditions[i].Enforced = enforcedBits>>i&1 == 1
-				}
-				r.expectSigned(r.carry(with(r.trade(), func(s *order.Spec) { s.Trigger, s.Preconditions = &conditions[0], conditions[1:] })))
-				if r.expect(1, order.PreconditionFailed, wire.Confirmed, name+": read 0"); r.verdicts[1].TriggerFalse != (untrue == 0) {
-					t.Errorf("with %03b enforced, a false %s gives %+v", enforcedBits, name, r.verdicts[1])
-				}
+	for enforcedBits := range 8 {
+		for untrue, name := range []string{"trigger", "preconditions[0]", "preconditions[1]"} {
+			r := newGuardRig(t)
+			conditions := []order.Condition{r.cellIs(0), r.cellIs(0), r.cellIs(0)}
+			conditions[untrue] = r.cellIs(7)
+			for i := range conditions {
+				conditions[i].Enforced = enforcedBits>>i&1 == 1
+			}
+			r.expectSigned(r.carry(with(r.trade(), func(s *order.Spec) { s.Trigger, s.Preconditions = &conditions[0], conditions[1:] })))
+			if r.expect(1, order.PreconditionFailed, wire.Confirmed, name+": read 0"); r.verdicts[1].TriggerFalse != (untrue == 0) {
+				t.Errorf("with %03b enforced, a false %s gives %+v", enforcedBits, name, r.verdicts[1])
 			}
 		}
 	}

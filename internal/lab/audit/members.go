@@ -92,7 +92,7 @@ func (j *judge) checkTerms(s *story, m *carried.Member) {
 			(c.ViewGas == 0 || sent.Gas == uint64(c.ViewGas))
 	}
 	switch {
-	case identify(m.Call.To, m.Call.Value, m.Call.Data) != s.call() || q.GasLimit != 0 && (m.Call.Gas != q.GasLimit || m.Call.Raisable):
+	case identify(m.Call.To, m.Call.Value, m.Call.Data) != s.call() || q.GasLimit != 0 && m.Call.Gas != q.GasLimit:
 		j.violate(wrongCall, s.key, "its carrier at %s does not hold the call of revision %d", s.last.slot(), q.Revision)
 	case !slices.EqualFunc(s.ownConditions(m), q.conditionsBefore(false), same) || !slices.EqualFunc(m.Postconditions, q.Postconditions, same):
 		j.violate(notGuarded, s.key, "its carrier at %s does not hold its conditions", s.last.slot())

@@ -159,10 +159,10 @@ func TestCarriers(t *testing.T) {
 			o.leave().become(client.Failed, "fee_limit", moment(11+finalAfter, 5))
 		}
 	}
-	limited := func(raisable bool) func(*world) {
+	limited := func(gas uint64) func(*world) {
 		return func(w *world) {
 			c := w.carry(10, w.accept("a", 10, func(q *client.Request) { q.GasLimit = memberGas }))
-			c.Layout, c.Members[0].Call.Gas, c.Members[0].Raisable = contracts.Second, memberGas, raisable
+			c.Members[0].Call.Gas = gas
 			c.encode().run(11, carried.Succeeded)
 		}
 	}
@@ -170,8 +170,8 @@ func TestCarriers(t *testing.T) {
 		broken rule
 		play   func(*world)
 	}{
-		"a stated limit":   {rule{}, limited(false)},
-		"that is raisable": {wrongCall, limited(true)},
+		"a stated limit": {rule{}, limited(memberGas)},
+		"that is raised": {wrongCall, limited(memberGas + 1)},
 
 		"a skip spends its max_fee": {rule{}, spent(fakeGas*fakePrice + 1)},
 		"or is only said to":        {falseReason, spent(1e18)},

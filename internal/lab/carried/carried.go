@@ -14,10 +14,9 @@ import (
 // Selector returns the first four bytes of a call of the function with this signature.
 func Selector(signature string) []byte { return crypto.Keccak256([]byte(signature))[:4] }
 
-// These are the first guard's and the second's.
-var carry, carry2 = Selector("carry()"), Selector("carry2()")
+var carry = Selector("carry()")
 
-// opener is a member without a ticket, which only has the first guard log a record.
+// opener is a member without a ticket, which only has the guard log a record.
 var opener = append([]byte{0, 0, 71}, make([]byte, 71)...)
 
 // ErrMalformed means that bytes are not in the guard's format.
@@ -36,9 +35,6 @@ type Call struct {
 	Gas   uint64
 	Value common.Hash
 	Data  []byte
-	// Uses is the gas that the second guard is told its member or update took in a simulation. Only a member's call can be Raisable.
-	Uses     uint64
-	Raisable bool
 }
 
 // Condition compares one word of a view with a bound.
@@ -100,17 +96,15 @@ func (m *Member) Split(guard common.Address) (own []Condition, second Ticket) {
 
 // Carrier is one call of a guard's carry.
 type Carrier struct {
-	// Second means that it is for the second guard, and Opened that it has the first one begin with a record of no member.
-	Second, Opened bool
-	Reserve, Raise uint64
-	Updates        []Call
-	Members        []Member
+	// Opened means that it has the guard begin with a record of no member.
+	Opened  bool
+	Reserve uint64
+	Updates []Call
+	Members []Member
 }
 
 // IsCarrier reports whether calldata calls carry.
-func IsCarrier(data []byte) bool {
-	return bytes.HasPrefix(data, carry) || bytes.HasPrefix(data, carry2)
-}
+func IsCarrier(data []byte) bool { return bytes.HasPrefix(data, carry) }
 
 // Decode reads a carrier's calldata. The result may point into it.
 func Decode(data []byte) (*Carrier, error) {
@@ -118,20 +112,14 @@ func Decode(data []byte) (*Carrier, error) {
 		return nil, ErrMalformed
 	}
 	r := &reader{whole: data, rest: data[len(carry):], short: new(bool)}
-	c := &Carrier{Second: bytes.HasPrefix(data, carry2), Reserve: r.number(3)}
-	c.Raise = r.ofSecond(c)
+	c := &Carrier{Reserve: r.number(3)}
 	r.section() // Calls name their parts of the shared bytes by place.
 	for updates := r.section(); len(updates.rest) > 0; {
-		value, uses := common.BytesToHash(updates.take(16)), updates.ofSecond(c)
-		update := updates.paidCall(value)
-		update.Uses = uses >> 1
-		c.Updates = append(c.Updates, update)
+		c.Updates = append(c.Updates, updates.paidCall(common.BytesToHash(updates.take(16))))
 	}
-	if !c.Second {
-		r.rest, c.Opened = bytes.CutPrefix(r.rest, opener)
-	}
+	r.rest, c.Opened = bytes.CutPrefix(r.rest, opener)
 	for len(r.rest) > 0 {
-		c.Members = append(c.Members, r.section().member(c))
+		c.Members = append(c.Members, r.section().member())
 	}
 	if *r.short {
 		return nil, ErrMalformed
@@ -204,17 +192,9 @@ func (r *reader) condition() Condition {
 func (r *reader) ticket() Ticket { return Ticket(r.take(uint64(len(Ticket{})))) }
 func (r *reader) mark() Mark     { return Mark(r.take(uint64(len(Mark{})))) }
 
-// ofSecond reads a number that only the second guard is sent.
-func (r *reader) ofSecond(c *Carrier) uint64 {
-	if !c.Second {
-		return 0
-	}
-	return r.number(4)
-}
-
-func (r *reader) member(of *Carrier) Member {
+func (r *reader) member() Member {
 	m := Member{Mark: r.mark(), Ticket: r.ticket(), Until: r.number(5)}
-	count, uses := r.number(1), r.ofSecond(of)
+	count := r.number(1)
 	ties := &reader{rest: r.starred().Bytes(), short: r.short}
 	if ties.number(4) != 0 {
 		*r.short = true
@@ -224,7 +204,6 @@ func (r *reader) member(of *Carrier) Member {
 		m.Conditions = append(m.Conditions, r.condition())
 	}
 	m.Call = r.paidCall(r.starred())
-	m.Call.Uses, m.Call.Raisable = uses>>1, uses&1 == 1
 	for len(r.rest) > 0 {
 		m.Postconditions = append(m.Postconditions, r.condition())
 	}

@@ -143,9 +143,8 @@ func (c *Cluster) plan(ctx context.Context, layout Layout) (plan setup.Plan, fil
 			return plan, nil, err
 		}
 		plan.Configure = guarding(owner, layout.Allow, plan.Configure)
-		guard := GuardFor(c.options.Binary)
 		for i, chain := range chains {
-			plan.Simulated[i] = guardedSimulator{&simulator{chain}, owner, guard}
+			plan.Simulated[i] = guardedSimulator{&simulator{chain}, owner}
 		}
 	}
 	flags, _ := json.Marshal(layout.flags()) // Strings always encode.

@@ -1,14 +1,12 @@
 package devnet
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/ecdsa"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -44,20 +42,10 @@ func newOwner() (string, common.Address, error) {
 	return hex.EncodeToString(crypto.FromECDSA(key)), crypto.PubkeyToAddress(key.PublicKey), nil
 }
 
-// GuardFor chooses the guard for the nodes of an executable, which is empty for this build's. That is the second, if it has its code to verify it by.
-func GuardFor(binary string) contracts.Layout {
-	executable, err := os.ReadFile(binary)
-	if err != nil || bytes.Contains(executable, hex.AppendEncode(nil, contracts.Second.GuardCode())) {
-		return contracts.Second
-	}
-	return contracts.First
-}
-
 // guardedSimulator has a genesis as if the owner's first transaction had created a guard, with every key as a keeper.
 type guardedSimulator struct {
 	*simulator
-	owner  common.Address
-	layout contracts.Layout
+	owner common.Address
 }
 
 func (s guardedSimulator) Settings(signers []common.Address) any {
@@ -66,7 +54,7 @@ func (s guardedSimulator) Settings(signers []common.Address) any {
 	for _, keeper := range signers {
 		storage[contracts.KeeperSlot(keeper)] = yes
 	}
-	guard := simchain.Account{Address: crypto.CreateAddress(s.owner, 0), Code: s.layout.GuardCode(), Storage: storage}
+	guard := simchain.Account{Address: crypto.CreateAddress(s.owner, 0), Code: contracts.GuardCode(), Storage: storage}
 	settings := s.config
 	settings.Fund = slices.Concat(signers, settings.Fund, []common.Address{s.owner})
 	settings.Accounts = slices.Concat(settings.Accounts, []simchain.Account{{Address: s.owner}, guard})
@@ -124,7 +112,7 @@ func (c *Cluster) deployGuards() error {
 
 // deployGuard tries the endpoints in turn until the guard is there.
 func (c *Cluster) deployGuard(ctx context.Context, chain Chain, key *ecdsa.PrivateKey) {
-	told, creation := map[string]bool{}, GuardFor(c.options.Binary).DeployGuard(c.Info().GuardOwner, c.Info().Addresses)
+	told := map[string]bool{}
 	tell := func(news string) {
 		if c.options.OnGuard != nil && !told[news] && ctx.Err() == nil {
 			told[news] = true
@@ -132,7 +120,7 @@ func (c *Cluster) deployGuard(ctx context.Context, chain Chain, key *ecdsa.Priva
 		}
 	}
 	for try := 0; load.Sleep(ctx, deployPeriod) == nil; try++ {
-		switch err := deployThrough(ctx, chain.RPC[try%len(chain.RPC)], chain, key, creation); {
+		switch err := deployThrough(ctx, chain.RPC[try%len(chain.RPC)], chain, key, c.Info().Addresses); {
 		case err == nil:
 			tell("is deployed at " + chain.Guard.Hex())
 			return
@@ -145,7 +133,7 @@ func (c *Cluster) deployGuard(ctx context.Context, chain Chain, key *ecdsa.Priva
 }
 
 // deployThrough returns nil if the guard is there when it ends. No error repeats the URL.
-func deployThrough(ctx context.Context, url string, chain Chain, key *ecdsa.PrivateKey, creation []byte) error {
+func deployThrough(ctx context.Context, url string, chain Chain, key *ecdsa.PrivateKey, keepers []common.Address) error {
 	ctx, cancel := context.WithTimeout(ctx, deployLimit)
 	defer cancel()
 	node, err := ethclient.DialContext(ctx, url)
@@ -164,7 +152,7 @@ func deployThrough(ctx context.Context, url string, chain Chain, key *ecdsa.Priv
 	case nonce > 0:
 		return errNonceUsed
 	}
-	_, err = owner.Send(ctx, 0, nil, creation)
+	_, err = owner.Send(ctx, 0, nil, contracts.DeployGuard(owner.Address(), keepers))
 	return err
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -52,7 +51,6 @@ func keyOf(address common.Address) int { return int(address[0]) - 1 }
 
 // conditions are what the world outside Kestrel decides. Each block takes them as they then are.
 type conditions struct {
-	guard             contracts.Layout
 	price             int64
 	baseFee, gasLimit uint64
 	funds             [keyRoom]uint64
@@ -280,7 +278,7 @@ func (w *world) addChain(f flavour, blockTime time.Duration, nodes int, byDepth 
 
 // calm ends every fault of the chain but a raised tip floor, which is only the market.
 func (c *modelChain) calm() {
-	c.conditions = conditions{guard: c.w.guardLayout(), price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [keyRoom]uint64(slices.Repeat([]uint64{usualFunds}, keyRoom))}
+	c.conditions = conditions{price: c.price, baseFee: usualBaseFee, gasLimit: c.capacity, funds: [keyRoom]uint64(slices.Repeat([]uint64{usualFunds}, keyRoom))}
 	c.halted, c.shunned, c.favoured, c.delegated, c.callFaults = false, nil, nil, [keyRoom]bool{}, callFaults{}
 	c.suggestedTip, c.refuses = max(c.tipFloor, usualTip), nil
 	for _, n := range c.nodes {

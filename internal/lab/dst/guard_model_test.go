@@ -53,10 +53,10 @@ func exchangeCode() []byte {
 }
 
 // realGuard returns an EVM that has the guard's bytecode, with key 0 as its keeper.
-func realGuard(layout contracts.Layout) *runtime.Config {
+func realGuard() *runtime.Config {
 	const keepersSlot = 2
 	cfg := &runtime.Config{State: must.Get(state.New(types.EmptyRootHash, state.NewDatabaseForTesting())), Origin: keyAddress(0), ChainConfig: params.MergedTestChainConfig, Random: new(common.Hash)}
-	for address, code := range map[common.Address][]byte{guard: layout.GuardCode(), exchange: exchangeCode(), updates[0].Call.To: {byte(vm.STOP)}} {
+	for address, code := range map[common.Address][]byte{guard: contracts.GuardCode(), exchange: exchangeCode(), updates[0].Call.To: {byte(vm.STOP)}} {
 		cfg.State.SetCode(address, code, chaintracing.CodeChangeUnspecified)
 	}
 	listed := crypto.Keccak256Hash(common.LeftPadBytes(cfg.Origin[:], common.HashLength), common.LeftPadBytes([]byte{keepersSlot}, common.HashLength))
@@ -92,10 +92,7 @@ func (w *world) drawCarrier(now uint64) *contracts.Carrier {
 		}
 		return list
 	}
-	c := &contracts.Carrier{Layout: w.guardLayout(), Reserve: contracts.ReserveFor(newWordGas), Raise: pick[uint64](w, 0, 0, 20_000)}
-	if c.Layout == contracts.First && w.chance(0.5) {
-		c.Layout = contracts.FirstOpened
-	}
+	c := &contracts.Carrier{Opened: w.chance(0.5), Reserve: contracts.ReserveFor(newWordGas)}
 	for range w.rand.IntN(3) {
 		c.Updates = append(c.Updates, contracts.Update{Call: call(trade, trade, broken), Value: uint256.Int{w.rand.Uint64N(2)}})
 	}
@@ -103,16 +100,8 @@ func (w *world) drawCarrier(now uint64) *contracts.Carrier {
 		c.Members = append(c.Members, contracts.Member{
 			Mark: contracts.Mark{byte(w.rand.Uint32()), 51: 1}, Ticket: ticket(0.95), Set: ticket(0.2), Prerequisite: ticket(0.2), Until: now - 1 + w.rand.Uint64N(10),
 			Needs: w.rand.Uint32N(1 << len(c.Updates)), Conditions: conditions(0.4), Postconditions: conditions(0.25),
-			Call: call(trade, trade, trade, broken), Value: uint256.Int{w.rand.Uint64N(3)}, Raisable: w.chance(0.5),
+			Call: call(trade, trade, trade, broken), Value: uint256.Int{w.rand.Uint64N(3)},
 		})
-	}
-	// The model's successes use more gas than the bytecode's. So what may succeed claims less than either uses, and raises nothing then.
-	uses := func(fails bool) uint64 { return map[bool]uint64{false: 500, true: 100_000}[fails] }
-	for i := range c.Updates {
-		c.Updates[i].Uses = uses(c.Updates[i].To == exchange && c.Updates[i].Data[0] == broken)
-	}
-	for i := range c.Members {
-		c.Members[i].Uses = uses(c.Members[i].Until < now)
 	}
 	return c
 }
@@ -121,7 +110,7 @@ func (w *world) drawCarrier(now uint64) *contracts.Carrier {
 func TestTheModelOfTheGuard(t *testing.T) {
 	t.Parallel()
 	all := sweep(t, *seedCount/2, func(w *world) {
-		evm, b := realGuard(w.guardLayout()), &block{conditions: conditions{guard: w.guardLayout()}}
+		evm, b := realGuard(), new(block)
 		for range 8 {
 			b.Time, b.market.price = 1000, w.rand.Int64N(5)-2
 			w.compareGuards(evm, b, w.drawCarrier(b.Time))

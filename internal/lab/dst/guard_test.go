@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/crypto"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -24,22 +25,13 @@ const (
 	// The guard's own work costs a little more than the real one's, so that no gas limit suffices here that would not there.
 	carryGas, memberGas, memberByteGas, guardsCallGas, paymentGas = 5000, 3500, 8, 2000, 9000
 	coldGas, changedWordGas, newWordGas                           = 2600, 3000, 20_000
-	openingGas                                                    = 500
 	// These two are from Calls.sol.
 	callMargin, gasPerByte = 30_000, 8
 	// simulationGas is what a node gives a call that names no limit.
 	simulationGas = 50_000_000
 )
 
-var guardCodeHashes = [...]common.Hash{contracts.First: contracts.First.CodeHash(), contracts.Second: contracts.Second.CodeHash()}
-
-// guardLayout gives the first guard to a quarter of the seeds, and to clusters that no other would serve.
-func (w *world) guardLayout() contracts.Layout {
-	if w.foundedAt != 0 || w.seed%4 == 3 {
-		return contracts.First
-	}
-	return contracts.Second
-}
+var guardCodeHash = crypto.Keccak256(contracts.GuardCode())
 
 var isKeeperCall, usedCall = carried.Selector("isKeeper(address)"), carried.Selector("used(uint256)")
 
@@ -55,8 +47,6 @@ type carriage struct {
 	inBlock bool
 	gas     uint64
 	unspent uint64
-	// raise is what the second guard adds to the limit of a raisable call.
-	raise uint64
 	// fresh are the tickets that it has used.
 	fresh []carried.Ticket
 	// warm holds the addresses and the words of tickets that it has read, and written the words that it has changed.
@@ -131,7 +121,7 @@ func (b *block) carry(from common.Address, call order.Call, gas uint64, inBlock 
 	}
 	forData, floor := dataGas(call.Data)
 	run.spend(plainGas + forData + carryGas)
-	if err != nil || carrier.Second != (b.conditions.guard == contracts.Second) || !b.isKeeper(from) || gas < floor {
+	if err != nil || !b.isKeeper(from) || gas < floor {
 		run.reverted = true
 	} else {
 		run.serveAll()
@@ -205,10 +195,8 @@ func (c *carriage) use(t carried.Ticket) {
 
 func (c *carriage) serveAll() {
 	stopped := false
-	if c.raise = c.Raise; c.Opened {
+	if c.Opened {
 		c.spend(memberGas)
-	} else if c.Second {
-		c.spend(openingGas)
 	}
 	for i := range c.Members {
 		s := served{carried.Record{Outcome: carried.NotReached, Mark: c.Members[i].Mark}, c.market, callOf(&c.Members[i].Call), false, nil}
@@ -242,25 +230,8 @@ func (c *carriage) serve(m *carried.Member) (record carried.Record, met market) 
 		c.use(m.Set)
 	}
 	record.Mark, record.GasUsed = m.Mark, before-c.gas
-	c.raise += m.Call.Uses - c.workDone(&m.Call, record.Outcome, record.GasUsed)
 	c.spend(memberGas/2 + memberByteGas*uint64(len(record.Data)))
 	return record, met
-}
-
-func (c *carriage) limit(call *carried.Call) uint64 {
-	if call.Raisable {
-		return call.Gas + c.raise
-	}
-	return call.Gas
-}
-
-// workDone returns how much of its simulated work a call is taken to have done.
-func (c *carriage) workDone(call *carried.Call, outcome carried.Outcome, used uint64) uint64 {
-	mayHaveRunOut := used > call.Uses && 2*used > call.Uses+c.limit(call)
-	if outcome != carried.Succeeded || mayHaveRunOut {
-		return 0
-	}
-	return min(call.Uses, used)
 }
 
 func (c *carriage) reasonToSkip(m *carried.Member) carried.Outcome {
@@ -297,7 +268,6 @@ func (c *carriage) update(needs uint64) (outcome carried.Outcome) {
 			before := c.gas
 			c.updated[i] = c.act(&c.Updates[i], c.Reserve)
 			c.records = append(c.records, carried.Record{Outcome: c.updated[i], OfUpdate: true, Index: uint64(i), GasUsed: before - c.gas})
-			c.raise -= c.workDone(&c.Updates[i], c.updated[i], before-c.gas)
 			c.spend(memberGas)
 		}
 		if c.updated[i] == carried.NotReached {
@@ -367,8 +337,6 @@ func (c *carriage) affords(call *carried.Call, reserve uint64) bool {
 }
 
 func (c *carriage) act(call *carried.Call, reserve uint64) carried.Outcome {
-	call = new(*call)
-	call.Gas = c.limit(call)
 	value := call.Value.Big().Uint64()
 	c.reverted = c.reverted || value > c.unspent
 	switch {

@@ -216,7 +216,7 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 	case chain.Codeless: // Every address that the model's orders call is a contract.
 		if q.Call.To == guard {
 			c.w.counts[guardReads]++
-			return chain.Answer{Status: chain.Answered, Data: guardCodeHashes[b.conditions.guard].Bytes()}
+			return chain.Answer{Status: chain.Answered, Data: guardCodeHash}
 		}
 		number = 0
 	case chain.Tip:

@@ -92,7 +92,7 @@ func (k *checker) carrierOf(slot order.Slot, original *order.Attempt) *carrierRe
 func (k *checker) noteCarrier(o *order.Order) {
 	decoded, err := carried.Decode(o.Spec.Call.Data)
 	require(err == nil && len(decoded.Members) > 0 && o.Spec.Call.To == guard, "%s is no carrier to the guard", o.Spec.Key)
-	require((decoded.Second || decoded.Opened) == (o.SignedIn >= 8), "%s of version %d has the wrong layout", o.Spec.Key, o.SignedIn)
+	require(decoded.Opened == (o.SignedIn >= 8), "%s of version %d has the wrong layout", o.Spec.Key, o.SignedIn)
 	c := &carrierRecord{
 		Carrier: decoded, chain: k.w.chain(o.Spec.ChainID), slot: o.Slot(), call: o.Spec.Call,
 		original: k.w.signatureAt(o.Attempts[0].Signature[:]), seats: make([]*seat, len(decoded.Members)), bytesOf: map[order.Feed]string{},
@@ -157,7 +157,6 @@ func (s *seat) auditBytes() {
 	require(slices.EqualFunc(own, carriedConditions(spec), same) && slices.EqualFunc(s.Postconditions, spec.Postconditions, same), "%s is carried with other conditions", spec.Key)
 	require(spec.ExpiresAt == 0 || s.Until <= uint64(spec.ExpiresAt.Std().Unix()), "%s is carried past its expiry", spec.Key)
 	require(spec.GasLimit == 0 || s.Call.Gas == spec.GasLimit, "%s has a gas_limit of %d, and is carried with %d", spec.Key, spec.GasLimit, s.Call.Gas)
-	require(spec.GasLimit == 0 || !s.Call.Raisable, "%s has a gas_limit, which the guard may raise", spec.Key)
 	require(spec.OCO != "" || s.Set == noTicket, "%s is carried in a set", spec.Key)
 	require(spec.Signer == nil, "%s names its signer, and is carried", spec.Key)
 	require(bytes.Equal(s.Mark[:], markOf(slot, s.call(), nameOf(spec))), "%s is carried with another's mark", spec.Key)

@@ -41,7 +41,7 @@ func TestTheVenuesCostWhatPublishedOnesDoAloneAndInBatches(t *testing.T) {
 		}
 		return receipt
 	}
-	guard := send(nil, params.MaxTxGas, contracts.Second.DeployGuard(common.Address{1}, []common.Address{keeper})).ContractAddress
+	guard := send(nil, params.MaxTxGas, contracts.DeployGuard(common.Address{1}, []common.Address{keeper})).ContractAddress
 
 	const market = 7
 	var traders uint32
@@ -58,7 +58,7 @@ func TestTheVenuesCostWhatPublishedOnesDoAloneAndInBatches(t *testing.T) {
 		return contracts.Call{To: perps.PoolsAddress, Gas: perps.PoolsGas, Data: data}, contracts.Call{}
 	}
 	batchOf := func(next func() (trade, health contracts.Call), size int, checked bool) uint64 {
-		c := contracts.Carrier{Layout: contracts.Second, Reserve: contracts.ReserveFor(22_100)}
+		c := contracts.Carrier{Reserve: contracts.ReserveFor(22_100)}
 		for range size {
 			trade, health := next()
 			m := contracts.Member{Mark: contracts.Mark(slices.Repeat(crypto.Keccak256(trade.Data), 2)), Ticket: contracts.Ticket{Series: 1, Number: traders}, Until: math.MaxUint32, Call: trade}

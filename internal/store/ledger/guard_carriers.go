@@ -27,7 +27,7 @@ var carrierStopped = &order.Failure{Reason: order.Cancelled, Detail: "a member o
 func (l *Ledger) carry(c *chain, ln *lane, signed *wire.Signed, checked order.BlockRef, proven *proof) error {
 	tx, manifest := &signed.Tx, signed.Tx.Manifest
 	wellFormed := tx.Order == 0 && tx.Kind == order.Original && len(manifest.Members) > 0 && manifest.Guard != (common.Address{})
-	if l.version < 6 || !wellFormed || l.version < contracts.LayoutsFrom && manifest.Layout != contracts.First {
+	if l.version < 6 || !wellFormed || l.version < contracts.OpenedFrom && manifest.Opened {
 		return ErrOrder
 	}
 	spec := &order.Spec{Key: order.CarrierKey(signed.Hash), ChainID: c.ID, GasLimit: tx.Fees.Gas, MaxFee: manifest.MaxFee, SkipSimulate: true, Once: true}
@@ -100,7 +100,7 @@ func (l *Ledger) admitMember(c *chain, ln *lane, o *order.Order, tx *wire.Unsign
 		return nil, ErrTicket
 	case o.Spec.GasLimit != 0 && m.Gas != o.Spec.GasLimit && !l.squeezed(manifest, o):
 		return nil, ErrCall
-	case m.Raise != 0 && (o.Spec.GasLimit != 0 || manifest.Layout == contracts.First || m.Raise > m.Gas):
+	case m.Raise != 0 && (o.Spec.GasLimit != 0 || !manifest.Opened || m.Raise > m.Gas):
 		return nil, ErrCall
 	}
 	seat := &order.Seat{Place: place, Members: len(manifest.Members), Guard: manifest.Guard, Tickets: m.Tickets, Gas: m.Gas, Follows: follows}

@@ -405,30 +405,28 @@ func TestACallThatAPostconditionUndoesCountsAsARevert(t *testing.T) {
 	})
 }
 
-func TestALayoutWaitsForVersion8AndNoStatedLimitIsRaised(t *testing.T) {
+func TestAnOpenerWaitsForVersion8AndNoStatedLimitIsRaised(t *testing.T) {
 	for _, c := range []struct {
 		version  uint8
-		layout   contracts.Layout
+		opened   bool
 		gasLimit uint64
 		raise    uint64
 		want     error
 	}{
-		{7, contracts.First, 0, 0, nil},
-		{7, contracts.First, 0, 1, ledger.ErrCall},
-		{7, contracts.FirstOpened, 0, 0, ledger.ErrOrder},
-		{7, contracts.Second, 0, 0, ledger.ErrOrder},
-		{8, contracts.FirstOpened, 0, 1, nil},
-		{8, contracts.Second, 0, 1, nil},
-		{8, contracts.Second, 0, 1 << 40, ledger.ErrCall},
-		{8, contracts.Second, 100, 0, nil},
-		{8, contracts.Second, 100, 1, ledger.ErrCall},
+		{7, false, 0, 0, nil},
+		{7, false, 0, 1, ledger.ErrCall},
+		{7, true, 0, 0, ledger.ErrOrder},
+		{8, true, 0, 1, nil},
+		{8, true, 0, 1 << 40, ledger.ErrCall},
+		{8, true, 100, 0, nil},
+		{8, true, 100, 1, ledger.ErrCall},
 	} {
 		r := newGuardRig(newRig(t, c.version, false))
 		r.do(ledger.Op{Raise: c.version, MarkSecret: lostSecret})
 		r.do(ledger.Op{Term: 1})
 		r.accept(spec("a", func(s *order.Spec) { s.GasLimit = c.gasLimit }))
 		m, specs := r.manifest(laneA, guardA, "a")
-		m.Layout, m.Members[0].Raise = c.layout, c.raise
+		m.Opened, m.Members[0].Raise = c.opened, c.raise
 		if refusal := r.offerCarrier(laneA, m, specs).Refusal; !errors.Is(refusal, c.want) {
 			t.Errorf("%+v is answered %v", c, refusal)
 		}
