@@ -19,7 +19,7 @@ var causeNotes = map[string]string{
 	"trigger":       "it rested again, until its trigger or its time came",
 	"source":        "its source or its watch's resolver gave no answer",
 	"endpoints":     "the RPC endpoints were down or behind",
-	"quota":         "the RPC endpoints' quotas were used up",
+	"quota":         "the RPC endpoints' quotas, stated or learnt, were used up",
 	"fees":          "the chain's price was above its max_fee or the ceiling",
 	"funds":         "no signer's balance covered it",
 	"no_lane":       "no lane was ready, as without an executor or a signer",

@@ -187,18 +187,16 @@ func TestAStopThatExpiresSaysWhatItWaitedFor(t *testing.T) {
 
 func TestAStopThatFiresAfterAnOutageSaysSo(t *testing.T) {
 	bothRoutes(t, func(w *world, c *modelChain) {
-		stop := w.restingStops(c, 1)[0]
+		stop, next := w.restingStops(c, 1)[0], w.restingStops(c, 1, func(s *order.Spec) { s.Trigger = priceIs(order.Lte, -9) })[0]
 		c.nodes[0].hangs, c.price = true, -7
 		w.run(holdUp)
 		c.nodes[0].hangs = false
 		w.confirms(stop)
 		unread := time.Duration(w.order(stop).Story.Fired.Unread) * time.Millisecond
 		require(unread >= holdUp-2*time.Second && unread < holdUp+15*time.Second, "its trigger is said to have been unread for %s", unread)
-		w.run(15 * time.Second)
-		c.price = 0
-		next := w.restingStops(c, 1)[0]
-		w.fire(c, next)
-		require(w.order(next).Story.Fired.Unread == 0, "a later stop blames the outage")
+		c.price = -9
+		w.confirms(next)
+		require(w.order(next).Story.Fired.Unread == 0, "a stop whose price came only afterwards blames the outage")
 	})
 }
 

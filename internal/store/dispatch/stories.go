@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -25,8 +27,12 @@ const (
 // lull finds the times in which none of a chain's triggers was read.
 type lull struct {
 	readAt time.Duration
-	// The last such time lasted so long, until endedAt.
-	lasted, endedAt time.Duration
+	// The last such time was from and to these. readSince has the calls that have been read since, and is nil after unreadLasts.
+	from, to  order.Time
+	endedAt   time.Duration
+	readSince map[common.Hash]bool
+	// delayed means that the stops which are being fired had not been read since.
+	delayed bool
 }
 
 var healthCauses = map[wire.Health]order.Cause{
@@ -134,7 +140,7 @@ func (l *Leader) noteSpell(ln *laneState, ofChain order.Cause) {
 
 // worthTelling returns nil unless there is something to tell, and a ledger to take it.
 func (l *Leader) worthTelling(t ledger.Holdups) *ledger.Holdups {
-	if len(t.Orders) == 0 && len(t.Spells) == 0 && t.Unread == 0 || l.ledger.Version() < order.StoriesFrom {
+	if len(t.Orders) == 0 && len(t.Spells) == 0 && t.UnreadTo == 0 || l.ledger.Version() < order.StoriesFrom {
 		return nil
 	}
 	return new(t)
@@ -184,19 +190,30 @@ func (l *Leader) holdupsOfChain(c *chainState) *ledger.Holdups {
 	for _, ln := range c.lanes {
 		t.Spells = append(t.Spells, ln.spells...)
 	}
-	if u := &c.lull; l.now.Monotonic-u.endedAt < unreadLasts {
-		t.Unread = u.lasted
+	if c.lull.delayed {
+		t.UnreadFrom, t.UnreadTo = c.lull.from, c.lull.to
 	}
 	return l.worthTelling(t)
 }
 
-// noteReadings takes an observation.
-func (l *Leader) noteReadings(c *chainState, seen *wire.Observation) {
-	if u, now := &c.lull, l.now.Monotonic; len(seen.Readings) > 0 {
-		if gap := now - u.readAt; u.readAt != 0 && gap > max(leastUnread, 2*c.profile.BlockTime) {
-			u.lasted, u.endedAt = gap, now
-		}
-		u.readAt = now
+// noteReadings takes an observation's, and those of them that fire stops.
+func (l *Leader) noteReadings(c *chainState, all, firing []wire.Reading) {
+	u, now := &c.lull, l.now.Monotonic
+	if len(all) == 0 {
+		return
+	}
+	if gap := now - u.readAt; u.readAt != 0 && gap > max(leastUnread, 2*c.profile.BlockTime) {
+		u.from, u.to, u.endedAt, u.readSince = l.now.Wall.Add(-gap), l.now.Wall, now, map[common.Hash]bool{}
+	} else if now-u.endedAt > unreadLasts {
+		u.readSince = nil
+	}
+	u.readAt, u.delayed = now, u.delayed && c.firing.proposed
+	if u.readSince == nil {
+		return
+	}
+	u.delayed = u.delayed || slices.ContainsFunc(firing, func(r wire.Reading) bool { return !u.readSince[r.Probe] })
+	for i := range all {
+		u.readSince[all[i].Probe] = true
 	}
 }
 

@@ -223,8 +223,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holdups) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0001 := range z.Orders {
 		// array header, size 3
@@ -249,7 +249,16 @@ func (z *Holdups) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendDuration(o, z.Unread)
+	o, err = z.UnreadFrom.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnreadFrom")
+		return
+	}
+	o, err = z.UnreadTo.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnreadTo")
+		return
+	}
 	return
 }
 
@@ -338,9 +347,17 @@ func (z *Holdups) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Unread, bts, err = msgp.ReadDurationBytes(bts)
+		bts, err = z.UnreadFrom.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unread")
+			err = msgp.WrapError(err, "UnreadFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.UnreadTo.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnreadTo")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -368,7 +385,7 @@ func (z *Holdups) Msgsize() (s int) {
 	for za0002 := range z.Spells {
 		s += z.Spells[za0002].Msgsize()
 	}
-	s += msgp.DurationSize
+	s += z.UnreadFrom.Msgsize() + z.UnreadTo.Msgsize()
 	return
 }
 

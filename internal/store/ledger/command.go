@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"time"
-
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -112,8 +110,8 @@ type Holdups struct {
 	Orders []Waited
 	// Spells are those of the operation's chain.
 	Spells []Spell
-	// Unread is as in an order.Firing.
-	Unread time.Duration
+	// None of that chain's triggers was read from UnreadFrom to UnreadTo, and the operation fires stops at their first reading since.
+	UnreadFrom, UnreadTo order.Time
 }
 
 // Waited is what an order has met in the queue.

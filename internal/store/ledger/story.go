@@ -128,7 +128,7 @@ func During(spells []Spell, signer common.Address, from, to order.Time) order.Wa
 // fireAs queues a stop that a reading has fired. The reading's block may be past the cursor, or before it.
 func (l *Ledger) fireAs(o *order.Order, reading *wire.Reading, at, cursor uint64) {
 	fired := order.Firing{Block: at, Value: reading.Value, Signed: o.Spec.Trigger.Signed, Revision: o.Spec.Revision}
-	if fired.Unread = min(l.telling.Unread, max(l.now.Sub(o.AcceptedAt), 0)).Milliseconds(); reading.Block != 0 {
+	if fired.Unread = max(l.telling.UnreadTo.Sub(max(l.telling.UnreadFrom, o.AcceptedAt)), 0).Milliseconds(); reading.Block != 0 {
 		fired.Block = reading.Block
 	}
 	if l.telling.fired = l.lastChapter.from.Fired; l.telling.fired == nil || *l.telling.fired != fired {
