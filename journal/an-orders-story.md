@@ -30,6 +30,9 @@ These were weighed on paper. Only the chosen one was built.
 - **An outage before the firing.** With dead endpoints a stop fires late and is then on time, so its waits say nothing. `unread_ms` is the gap between two readings of any of the chain's triggers.
 - **The block of a reading.** The sweep reports a value with a later observation, and a lagging second endpoint moves a read back. So a reading now names its own block.
 - **A guarded order that waits for its tries to be final** is `Waiting`, and was said to wait for its trigger. The simulation's rule found that in 5 of 29 guarded seeds.
+- **A member that is given up after its block was made,** and before that was seen, had waited past its own inclusion. The audit failed 3 of 36 cascades on busy machines for a late inclusion, and this is the likeliest cause. The excess is now taken back.
+- **An order that is checked before it is saved** counted its waits from before it was due, and so blamed a pause for 200 ms too much. One seed in 500 showed it.
+- **A stop that fired soon after an outage** blamed that, even if it had been accepted or read since. Trying each cause by hand showed it.
 
 ## A trigger's last reading
 

@@ -128,6 +128,16 @@ func (s *Story) Extend(until Time, known Waits, rest Cause) {
 	s.explain(s.Waits.Tally(), max(until.Sub(s.Until()), 0), known, rest)
 }
 
+// Cut takes back any time after until, from the causes that come last in an order's life.
+func (s *Story) Cut(until Time) {
+	t, excess := s.Waits.Tally(), s.Until().Sub(until)
+	for cause := Causes - 1; cause > 0 && excess > 0; cause-- {
+		cut := min(t[cause], excess)
+		t[cause], excess = t[cause]-cut, excess-cut
+	}
+	s.Waits = t.Pack()
+}
+
 // Explain gives causes to time that was unknown.
 func (s *Story) Explain(known Waits) {
 	t := s.Waits.Tally()

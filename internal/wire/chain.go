@@ -280,6 +280,6 @@ type Reading struct {
 	Value uint256.Int
 	// Updated is as in the Watch that was read.
 	Updated bool
-	// Block, unless zero, is another than the observation's, at which the sweep read it.
-	Block uint64
+	// Age is how many blocks before the observation's it was read, by the sweep or by an endpoint that is behind.
+	Age uint64
 }

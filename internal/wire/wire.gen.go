@@ -11354,7 +11354,7 @@ func (z *Reading) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Updated)
-	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendUint64(o, z.Age)
 	return
 }
 
@@ -11391,9 +11391,9 @@ func (z *Reading) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Age, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Block")
+			err = msgp.WrapError(err, "Age")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

@@ -237,10 +237,12 @@ func (p *probes) takeAnswer(one *probe, answer *chain.Answer, block uint64) {
 	p.shown.Lock()
 	defer p.shown.Unlock()
 	if one.lack = lack; lack == nil {
-		one.valueIn, one.valueAt = cmp.Or(answer.BehindAt, block), p.now
+		if one.valueIn, one.valueAt = block, p.now; answer.Behind {
+			one.valueIn = answer.BehindAt
+		}
 		p.setValue(one, &value)
 	} else {
-		one.presumedNear, one.valueIn = false, 0
+		one.presumedNear, one.valueAt = false, 0
 		p.rank(one)
 	}
 }

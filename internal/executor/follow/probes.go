@@ -80,7 +80,7 @@ type probe struct {
 	value         uint256.Int
 	distance      float64
 	valued, holds bool
-	// valueIn is the block of its last answer, if that was a value. It came at valueAt.
+	// valueIn is the block of that value. It came at valueAt, which is zero if a later answer had none.
 	valueIn uint64
 	valueAt time.Duration
 	// presumedNear means that it was on the shortlist, and has had no answer yet.
@@ -305,11 +305,8 @@ func (one *probe) report(seen *wire.Observation) {
 		seen.Unreadable = append(seen.Unreadable, *one.lack)
 		return
 	}
-	reading := wire.Reading{Probe: one.digest, Value: one.value, Updated: one.updated}
-	if one.valueIn != seen.At.Number {
-		reading.Block = one.valueIn
-	}
-	seen.Readings = append(seen.Readings, reading)
+	age := seen.At.Number - min(one.valueIn, seen.At.Number)
+	seen.Readings = append(seen.Readings, wire.Reading{Probe: one.digest, Value: one.value, Updated: one.updated, Age: age})
 }
 
 func (one *probe) reportUnreadable(why string, seen *wire.Observation) {

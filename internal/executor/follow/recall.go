@@ -14,7 +14,7 @@ func (f *Follower) LastReading(name common.Hash, now time.Duration) *wire.LastRe
 	p.shown.Lock()
 	defer p.shown.Unlock()
 	one := p.byDigest[name]
-	if one == nil || one.valueIn == 0 {
+	if one == nil || one.valueAt == 0 {
 		return nil
 	}
 	return &wire.LastReading{Value: one.value, Block: one.valueIn, Age: max(now-one.valueAt, 0)}

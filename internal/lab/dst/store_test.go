@@ -311,6 +311,7 @@ func (s *store) Apply(entries []consensus.Entry) error {
 				}
 			}
 			s.lead(func(now dispatch.Clock) {
+				s.w.checker.hindrances.leaderApplied(entry.Index, s.w.wall())
 				for _, step := range steps {
 					step(now)
 				}

@@ -20,15 +20,26 @@ type hindrance struct {
 	// spans are the times between two entries, before or after which it stood.
 	spans  [][2]order.Time
 	stands bool
+	// endedIn is the entry that ended the last.
+	endedIn uint64
 }
 
-func (h *hindrance) note(stands bool, from, to order.Time) {
+func (h *hindrance) note(stands bool, index uint64, from, to order.Time) {
 	if n := len(h.spans); h.stands {
-		h.spans[n-1][1] = to
+		h.spans[n-1][1], h.endedIn = to, index
 	} else if stands {
 		h.spans = append(h.spans, [2]order.Time{from, to})
 	}
 	h.stands = stands
+}
+
+// leaderApplied takes an entry that a leader has applied. Its orders are held until then, which on a slow disk is long after the entry's time.
+func (h *hindrances) leaderApplied(index uint64, now order.Time) {
+	for _, one := range []*hindrance{&h.paused, &h.suspended} {
+		if one.endedIn == index {
+			one.spans[len(one.spans)-1][1] = max(one.spans[len(one.spans)-1][1], now)
+		}
+	}
 }
 
 // within returns the most of a time that it can account for.
@@ -56,8 +67,8 @@ func (k *checker) noteHindrances(state *ledger.Ledger, command *ledger.Command) 
 		chain := state.Chain(ln.ID.ChainID)
 		return ln.ModeOn(chain) != order.Active || ln.Halt != "" || chain.Halt != ""
 	})
-	h.paused.note(paused, h.lastEntry, command.Time)
-	h.suspended.note(len(k.suspensions) > 0, h.lastEntry, command.Time)
+	h.paused.note(paused, state.Applied(), h.lastEntry, command.Time)
+	h.suspended.note(len(k.suspensions) > 0, state.Applied(), h.lastEntry, command.Time)
 	h.clockJumped = h.clockJumped || k.w.timeError > 0 || command.Time < h.lastEntry || command.Time > k.w.wall().Add(storySlack)
 	h.lastEntry = command.Time
 }
@@ -84,9 +95,9 @@ func (k *checker) auditStory(old, o *order.Order, now order.Time) {
 	}
 	k.auditWaits(o)
 	switch until := s.Until(); {
-	case s.Included && o.Inclusion.Ours() && !old.Ended() && old.State >= order.Sent && old.Slot() == o.Slot() && old.Inclusion == nil:
+	case s.Included && o.Inclusion.Ours() && !old.Ended() && old.Inclusion == nil:
 		made := k.w.wall().Add(c.blocks[o.Inclusion.Block.Hash].minedAt - k.w.now)
-		inTime := until >= min(made, now).Add(-time.Second) && until <= now && (until <= max(made.Add(time.Second), old.Story.Until()) || c.liar != nil)
+		inTime := until >= min(made, now).Add(-time.Second) && until <= now && (until <= made.Add(time.Second) || c.liar != nil)
 		require(inTime, "the waits of %s end %s after its block was made", o.Spec.Key, until.Sub(made))
 	case o.State == order.Failed && o.Inclusion == nil && o.Adoption == nil:
 		require(o.EndedAt.Sub(until).Abs() < time.Millisecond, "the waits of %s end %s before it does", o.Spec.Key, o.EndedAt.Sub(until))

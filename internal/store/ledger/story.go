@@ -49,7 +49,7 @@ func (l *Ledger) storyAfter(old, fresh *order.Order) *order.Story {
 	was, is := old.WaitsFor(), fresh.WaitsFor()
 	moved := fresh.Inclusion != nil && (old.Inclusion == nil || old.Inclusion.Block != fresh.Inclusion.Block)
 	switch {
-	case old.Spec != fresh.Spec && fresh.State <= order.Queued && len(fresh.Tries) == 0 && startsAnew(old.Spec, fresh.Spec):
+	case old.Spec != fresh.Spec && !fresh.HasSlot() && len(fresh.Tries) == 0 && startsAnew(old.Spec, fresh.Spec):
 		return nil
 	case !moved && (was == is || is == 0 && old.Inclusion != nil && fresh.Inclusion != nil):
 		return old.Story
@@ -63,7 +63,9 @@ func (l *Ledger) storyAfter(old, fresh *order.Order) *order.Story {
 	next := chapter{from: story, until: l.now, rest: was}
 	next.from.Included = moved && t.taking && fresh.Adoption == nil
 	if next.from.Included && fresh.HasSlot() && t.madeBy >= fresh.Attempts[0].At { // An earlier timestamp is wrong.
-		next.until = min(l.now, t.madeBy)
+		if next.until = min(l.now, t.madeBy); story.Until() > next.until { // It was given up after its block was made, and before that was seen.
+			next.from.Cut(next.until)
+		}
 	}
 	switch was {
 	case 0:
@@ -87,9 +89,13 @@ func startsAnew(old, revised *order.Spec) bool {
 // leaveQueue takes the leader's timesheet of a queued order. It has given none unless it proposed that the order leave.
 func (l *Ledger) leaveQueue(next *chapter, fresh *order.Order) {
 	t := &l.telling
-	if t.ruled == fresh.ID {
+	switch {
+	case t.ruled == fresh.ID:
 		next.from.FailedChecks++
-	} else if fresh.State != order.Sent || fresh.Attempts[0].At != l.now {
+	case fresh.Inclusion != nil: // A try that it had given up was mined.
+		next.rest = order.ByBlock
+		return
+	case fresh.State != order.Sent || fresh.Attempts[0].At != l.now:
 		next.rest = order.ByUnknown
 		return
 	}
@@ -127,10 +133,8 @@ func During(spells []Spell, signer common.Address, from, to order.Time) order.Wa
 
 // fireAs queues a stop that a reading has fired. The reading's block may be past the cursor, or before it.
 func (l *Ledger) fireAs(o *order.Order, reading *wire.Reading, at, cursor uint64) {
-	fired := order.Firing{Block: at, Value: reading.Value, Signed: o.Spec.Trigger.Signed, Revision: o.Spec.Revision}
-	if fired.Unread = max(l.telling.UnreadTo.Sub(max(l.telling.UnreadFrom, o.AcceptedAt)), 0).Milliseconds(); reading.Block != 0 {
-		fired.Block = reading.Block
-	}
+	fired := order.Firing{Block: at - min(reading.Age, at), Value: reading.Value, Signed: o.Spec.Trigger.Signed, Revision: o.Spec.Revision}
+	fired.Unread = max(l.telling.UnreadTo.Sub(max(l.telling.UnreadFrom, o.AcceptedAt)), 0).Milliseconds()
 	if l.telling.fired = l.lastChapter.from.Fired; l.telling.fired == nil || *l.telling.fired != fired {
 		l.telling.fired = new(fired)
 	}

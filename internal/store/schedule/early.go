@@ -38,7 +38,8 @@ func (s *Scheduler) ConfirmEarly(t *Ticket, result wire.Result) {
 		s.enter(t, gone)
 		return
 	}
-	t.order, s.tickets[o.ID] = o, t
+	t.settle(s.now.Monotonic)
+	t.order, s.tickets[o.ID], t.timesheet.waits = o, t, nil // Its story begins only now.
 	if t.state == ready && t.deadline != o.Deadline {
 		s.enter(t, ready)
 	}
