@@ -47,3 +47,20 @@ They are spelt out as an order is read. An operator adds a signature after seein
 
 The simulation holds every story against its own chain and log: the firing's block and value, the end of the waits, and causes that cannot have happened, such as more pause than there was.
 Scenarios hold a stop up for 40 s by each cause, plain and guarded, and require that cause to have nearly all of it. The audit checks the firing and the inclusion against the chain's history, outside faults. Both have planted violations.
+
+## What it costs
+
+All on a machine with a load of about 90 on 32 cores, four cores a run, where equal runs differ by a third. The later build has a few other changes too. So the profile says more than the runs do.
+
+| | Before | After |
+|---|---|---|
+| A resting stop in memory | 432 bytes, in the size class of 448 | 440, in the same class. It has no story. |
+| An ended order, encoded | | 19 bytes more, or 43 for a stop with three causes |
+| On disk, in `BenchmarkLeader` | 566 bytes plain, 615 guarded | 586 and 617 |
+| R2 on Base, p99, seeds 1 and 2 | 14.9 and 15.0 s | 14.5 and 15.5 s |
+| T1 on the small shape for 15 s, two runs | p50 79 and 57 ms, p99 341 and 229 ms, 1.98 and 2.08 cores | p50 77 and 56 ms, p99 503 and 279 ms, 2.00 and 2.01 cores |
+
+T1's p99 was worse in both pairs, and two such runs cannot say whether that is noise.
+
+The work for each order first took 5% of the leader's lock, in one profile of `BenchmarkLeader`. A ticket found its timeline through its order's spec, which missed the cache, and each write looked up every ticket.
+With a pointer to the timeline, and one look at the batch, it takes 1.5%. The review at each tick takes 0.5% of a core besides, whatever the load.
