@@ -220,6 +220,8 @@ type Order struct {
 	WouldHaveGone *Rehearsal `json:"would_have_gone,omitzero"`
 	// UnknownKey means that the key was cancelled while it named no order. If it was mistyped, the order that was meant is still live.
 	UnknownKey bool `json:"unknown_key,omitzero"`
+	// Shrunk means that only the key, the chain, the revision, the end and its transaction are left. The archive has the rest, with the fee.
+	Shrunk bool `json:"shrunk,omitzero"`
 	// Stopping is why an open order's call is being replaced by a no-op. The call may still win.
 	Stopping *Failure `json:"stopping,omitzero"`
 	// Held means that the order is not signed because it may have run already: the stores lost data, or an outside transaction made its

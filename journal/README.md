@@ -25,7 +25,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 | Exactly once | [The fence in front of the signature](fence-before-signature.md), [one slot for a key](one-slot-per-key.md), [a no-op ends a try, and not its order](tries.md) |
 | Store | [Which store](store.md), [the Raft log](raft-log.md), [catching up](catching-up.md), [the end of a stall of finality](end-of-a-stall.md), [the restart gate](restart-gate.md), [elections](elections.md), [writing the ledger behind](write-behind.md), [the key index](key-index.md), [the leader's lock](leader-lock.md), [the cost of an order under it](order-cost.md), [ten times the load, and the tails](tenfold.md), [its collapse and spikes](tenfold-spikes.md), [what a leader sends and receives](leader-traffic.md), [large blocks in parts](block-parts.md) |
 | No single part is believed | [Agreed time](agreed-time.md), [two endpoints agree](endpoints-agree.md), [the endpoint core](endpoint-core.md), [the block that a check rests on](agreed-block.md), [what the ledger believes of a chain](believing-a-chain.md), [failures that are the order's own](own-failures.md), [a burst that fails alike](failing-kinds.md), [gas limits](gas-limits.md), [a condition is one stated call](stated-calls.md), [sweeping the triggers](trigger-sweep.md), [cheap triggers](cheap-triggers.md), [comparing files](comparing-files.md), [half-written files](half-written-files.md), [versions of settings](settings-versions.md), [a voter is one process](one-process-a-voter.md), [four of five](four-of-five.md) |
-| Going back and forward | [Formats that can change](formats.md), [the upgrade to version 6](release-6-upgrade.md), [version 4, the window and typed halts](version-4.md), [witnesses](witnesses.md), [marks](marks.md), [keys that a recovery knows of](signing-keys.md), [backups](backup.md), [a backup's histories](backup-histories.md), [the archive](archive.md), [bases in parts](bases-in-parts.md), [recovery](recovery.md), [a recovery's defaults](safe-recovery.md), [a recovery looks up](looking-up.md) |
+| Going back and forward | [Formats that can change](formats.md), [the upgrade to version 6](release-6-upgrade.md), [version 4, the window and typed halts](version-4.md), [witnesses](witnesses.md), [marks](marks.md), [keys that a recovery knows of](signing-keys.md), [backups](backup.md), [a backup's histories](backup-histories.md), [retention](retention.md), [the archive](archive.md), [bases in parts](bases-in-parts.md), [recovery](recovery.md), [a recovery's defaults](safe-recovery.md), [a recovery looks up](looking-up.md) |
 | A full chain | [Our own lift of the base fee](own-lift.md), [how much to sign ahead](lane-depth.md), [where the tip comes from](tips.md), [the first offer](first-offer.md), [one decision for each slot](slot-decision.md), [when a call is given up](giving-up.md), [uneven orders and small balances](uneven-cascades.md), [fee limits, expiries and urgent orders](limits-in-a-cascade.md) |
 | Lanes | [One clock for a stuck nonce](one-clock.md), [sixty seconds in five blocks](five-blocks.md), [private sending](private-sending.md), [batching](batching.md), [checking an order while it is being saved](early-handout.md), [the first fee cap](fee-cap.md), [following a chain](following.md), [leases](leases.md), [pools of executors, and revocation](pools.md), [a holder that falls silent](silent-holders.md), [a node that loses some of its links](lost-links.md), [counting raises](counting-raises.md), [slow reads](slow-reads.md), [checking a batch in a few calls](bundled-checks.md), [spending RPC calls](spending-calls.md), [one budget for each endpoint](one-budget.md), [the calls of a cascade](calls-of-a-cascade.md), [the cost of a check](cost-of-a-check.md), [what surrounds a plain order's calls](plain-overhead.md), [following a fast chain cheaply](cheap-following.md), [a cascade through an election and a reorg](following-a-reorg.md), [one judgement of health](judging-health.md), [overload](overload.md) |
 | Chains | [Writing and reading JSON-RPC](rpc-codec.md), [choosing endpoints](rpc-endpoints.md), [real chains and providers](real-chains.md), [when Base and Arbitrum changed](todays-chains.md), [anvil](anvil.md), [the simulator](simulator.md), [model chains](model-chains.md) |

@@ -6,14 +6,14 @@
 
 `BenchmarkADaysBase` writes a year of orders into two Pebbles with the store's options, which flush at different moments and compact as they like.
 The orders are made up: 27,400 a day, with random keys of 40 bytes and random hashes. One in ten rests for two weeks on average. The table has the share of the state that each of the year's last days adds.
-It is one run of each, at 10 million keys. That the shares hold at 730 million is **extrapolated**.
+It is one run of each, at 10 million keys: 3.4 GB on disk, and 2.7 GB in 5,800 parts. That the shares hold at 730 million is **extrapolated**.
 
 | Design | From the same store, five days | From another store |
 |---|---|---|
-| The files that the target lacks | 3.9 to 14.9% | 100% |
+| The files that the target lacks | 3.9 to 14.9%, in two runs | 100% |
 | Rows, cut by ranges of keys | 33 to 34% | 33% |
 | Rows, by the era of their order's ID | 4.3 to 6.4% | 4.6% |
-| **Rows, by the era of their last change** | Not yet measured | Not yet measured |
+| **Rows, by the era of their last change** | 1.0 to 2.9% | 1.2% |
 
 Files fail whenever the source changes, and the backup reads whichever follower is level. Ranges fail because a day's keys and hashes fall into every range of their tables.
 Both losers are in the benchmark, and were built no further.
@@ -25,11 +25,11 @@ Eras of a fixed length would make that grow with the years. Eras that merge as t
 **My wrong guess** was that an order's ID dates all its rows. A stop that fires after a month adds its hash and its slot to a month-old era, and such stops touched every part of the last ten weeks.
 Now slots keep the order of their nonces, the hash of an order that rested has its hour, and an `oco` set has the newest ID of its last change.
 
-The price is that a store reads and hashes its rows for each base, where it sent files. A restore merges the eras and writes the tables anew.
+The price is that a store reads and hashes its rows for each base, where it sent files: 35 s at this size on a busy machine, and by extrapolation 45 minutes for a year. A restore merges the eras and writes the tables anew.
 
 ## Two copies
 
-The two newest bases were kept so that one damaged object loses nothing. Shared parts would have ended that. So each part is stored twice, which **doubles every share above**. The target still holds no more than it did.
+The two newest bases were kept so that one damaged object loses nothing. Shared parts would have ended that. So each part is stored twice, which **doubles every share above**: a day uploads 2 to 6% of the state. The target still holds no more than it did.
 
 | Other options | Why not |
 |---|---|

@@ -2,7 +2,7 @@
 
 **The problem.** Ten rules change what the ledger stores or does, and they are built one after another. Earlier versions took their fields as they came.
 That left `Amends` with 14 fields of four versions, and over 200 tests of the version inside the ledger's rules. So the changes were laid out together first.
-Version 8 may change until its release. A field enters the code only with the rule that uses it, so what this page marks as planned is in no build.
+Version 8 may change until its release. A field enters the code only with the rule that uses it.
 
 ## What holds for all of them
 
@@ -32,12 +32,8 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [An order's story](an-orders-story.md) | `Order.Story` | `Op.Holdups` beside a write, a ruling or an observation, or alone for orders that expired or were cancelled. `Reading.Age`. |
 | [The end of a stall](end-of-a-stall.md) | `meta.SettleAt` | None |
 | [Suspensions](suspensions.md) | `meta.Suspensions`, of which each shard has its own copy, and `Order.Rehearsal` | `Op.Suspend`, `Op.Lift` and `Op.Rehearsed` |
-
-## Planned
-
-| Rule | Stored | Operation |
-|---|---|---|
-| Retention | A shrunk order keeps its row in table `o`: key, a digest of its content, end, transaction and set. `meta.ShrunkThrough` is an event number. | `Op.Shrink` names how far the archive reaches, and each entry shrinks a bounded number. |
+| [Retention](retention.md) | Table `O`, whose row takes the place of a shrunk order's in `o`. `meta.Shrunk` and `LastShrunk`, `laneRecord.ShrunkTo`. | `Op.Shrink` names each order with a sum of what the archive has. |
+| [Bases in parts](bases-in-parts.md) | `group.ChangedAfter`, and an hour in the row of a late attempt's hash | None |
 
 ## Choices
 
@@ -47,10 +43,10 @@ Version 8 may change until its release. A field enters the code only with the ru
 | Where does a story live? | In the order | Events end after seven days, and a table of its own would double the writes of a cascade. |
 | Is a run a new kind of order? | No | Restores, marks and `oco` would each need a second rule. |
 | Is a suspension a hold on each order? | No, a rule that is matched when an order is handed out and journaled | Setting one would rewrite a million orders in one entry. |
-| Does a shrunk key leave the table of orders? | No | Every lookup of a new key would read two tables. |
+| Does a shrunk key leave the index of keys? | No | Every lookup of a new key would read two tables. |
 | Does the old build checkpoint before the new one runs, so that no old log is replayed? | No | Every old format must open whole, and a backup is a base and a log. So the ledger keeps its old rules, and only the ledger does. |
 
-These are arguments on paper. None of the planned rows has been measured.
+These are arguments on paper.
 
 ## Nothing trades below 7
 

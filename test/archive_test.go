@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
@@ -48,24 +49,28 @@ func readArchive(t *testing.T, dir string) map[string]*client.Order {
 	return lines
 }
 
-func TestTheArchiveHasEachEndOnceThroughARestore(t *testing.T) {
+func TestTheArchiveHasEachEndOnceAndAShrunkKeyItsAnswersThroughARestore(t *testing.T) {
 	t.Parallel()
-	b, dir := startBackedUp(t, devnet.Layout{Stores: 1, Keys: 2}), filepath.Join(t.TempDir(), "archive")
+	b, dir := startBackedUp(t, devnet.Layout{Stores: 1, Keys: 1}), filepath.Join(t.TempDir(), "archive")
 	editTOML(t, b.Paths().Config(), func(f *config.File) { f.Backup.Archive = dir })
 	eventually(t, "status says that the archive's directory is missing", func() bool { return strings.Contains(b.warning("archive_failing").Detail, dir) })
 	must.Do(t, os.Mkdir(dir, 0o700))
 	kept, lost := b.trades("kept", 5), b.trades("lost", 5)
 	b.confirm(kept...)
-	keys, stops := slices.Clone(b.keys), b.submit(b.stops("stop", 2)...)
+	traded, stops := slices.Clone(b.keys), b.submit(b.stops("stop", 2)...)
 	must.Get(b.api.Cancel(b.ctx(), stops[0]))
-	keys = append(keys, stops[0])
-	b.awaitArchive(dir, keys)
+	cancelled := b.awaitArchive(dir, append(traded, stops[0]))[stops[0]]
+	// An order that was never signed need not wait for its block to be forgotten.
+	editTOML(t, b.Paths().Config(), func(f *config.File) { f.Backup.OrderRetention = &config.Duration{Value: time.Second} })
+	b.awaitOrder(stops[0], "has shrunk", func(o *client.Order) bool { return o.Shrunk })
+	editTOML(t, b.Paths().Config(), func(f *config.File) { f.Backup.OrderRetention = nil })
 	b.awaitBackup()
 	b.killBackup()
 	older := filepath.Join(t.TempDir(), "older")
 	must.Do(t, os.CopyFS(older, os.DirFS(b.target)))
 
 	b.confirm(lost...)
+	var keys []string
 	for _, o := range lost {
 		keys = append(keys, o.Key)
 	}
@@ -76,14 +81,25 @@ func TestTheArchiveHasEachEndOnceThroughARestore(t *testing.T) {
 	b.expect(true, "are LOST", "restore", "--name", store, "--key-file", b.keyFile, "--from", older)
 	must.Do(t, b.Restart(store))
 	b.leaders()
+	repeat := b.stops("stop", 1)[0]
+	if got, err := b.api.Submit(b.ctx(), &repeat); err != nil || !got.Order.Shrunk || got.Order.Failure.Reason != "cancelled" || !got.Order.EndedAt.Equal(cancelled.EndedAt) {
+		t.Errorf("the repeat of a shrunk key gives %+v and %v", got, err)
+	}
+	repeat.MinBlock++
+	if _, err := b.api.Submit(b.ctx(), &repeat); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("other content gives %v", err)
+	}
 	b.restartBackup()
 	if _, err := b.api.SubmitBatch(b.ctx(), lost[1:]); !errors.Is(err, client.ErrUnknown) {
 		t.Fatalf("unknown keys were answered with %v", err)
 	}
 	b.recover()
 	b.confirm(lost[1:]...)
-	lines := b.awaitArchive(dir, slices.DeleteFunc(keys, func(key string) bool { return key == lost[0].Key }))
+	lines := b.awaitArchive(dir, keys[1:])
 	if forgotten := lines[lost[0].Key]; forgotten == nil || forgotten.FeePaid == "" || lines[stops[1]] != nil {
 		t.Errorf("the order that nobody replayed is %+v, and the open one %+v", forgotten, lines[stops[1]])
+	}
+	if !reflect.DeepEqual(lines[stops[0]], cancelled) {
+		t.Errorf("the line of the shrunk order is %+v", lines[stops[0]])
 	}
 }

@@ -3784,8 +3784,8 @@ func (z Op) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 40
-	o = append(o, 0xdc, 0x0, 0x28)
+	// array header, size 41
+	o = append(o, 0xdc, 0x0, 0x29)
 	o = msgp.AppendUint64(o, uint64(z.ID))
 	if z.Spec == nil {
 		o = msgp.AppendNil(o)
@@ -3955,6 +3955,18 @@ func (z *Order) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Story")
 			return
 		}
+	}
+	if z.Shrunk == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = (*packedContent)(&z.Shrunk.Content).MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Shrunk", "Content")
+			return
+		}
+		o = msgp.AppendBool(o, z.Shrunk.Ran)
 	}
 	return
 }
@@ -4596,6 +4608,51 @@ func (z *Order) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Shrunk = nil
+		} else {
+			if z.Shrunk == nil {
+				z.Shrunk = new(Shrunk)
+			}
+			var zb0020 uint32
+			zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shrunk")
+				return
+			}
+			for zb0020 > 0 {
+				bts, err = (*packedContent)(&z.Shrunk.Content).UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shrunk", "Content")
+					return
+				}
+				if zb0020--; zb0020 == 0 {
+					break
+				}
+				z.Shrunk.Ran, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shrunk", "Ran")
+					return
+				}
+				if zb0020--; zb0020 == 0 {
+					break
+				}
+				for ; zb0020 > 0; zb0020-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4690,6 +4747,11 @@ func (z *Order) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Story.Msgsize()
+	}
+	if z.Shrunk == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + (*packedContent)(&z.Shrunk.Content).Msgsize() + msgp.BoolSize
 	}
 	return
 }
@@ -5504,6 +5566,63 @@ func (z *SetMark) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SetMark) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (12 * (msgp.ByteSize))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Shrunk) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = (*packedContent)(&z.Content).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Content")
+		return
+	}
+	o = msgp.AppendBool(o, z.Ran)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shrunk) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = (*packedContent)(&z.Content).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Content")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Ran, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ran")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Shrunk) Msgsize() (s int) {
+	s = 1 + (*packedContent)(&z.Content).Msgsize() + msgp.BoolSize
 	return
 }
 
@@ -7132,6 +7251,30 @@ func (z *packedAmount) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *packedAmount) Msgsize() (s int) {
 	s = msgp.ArrayHeaderSize + (4 * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *packedContent) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, (z)[:])
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *packedContent) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	bts, err = msgp.ReadExactBytes(bts, (z)[:])
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *packedContent) Msgsize() (s int) {
+	s = msgp.ArrayHeaderSize + (8 * (msgp.ByteSize))
 	return
 }
 

@@ -24,13 +24,15 @@ import (
 //msgp:replace uint256.Int with:packedAmount
 //msgp:vartuple Amends Adoption Spec Condition Order Attempt Inclusion Failure LastCheck Lane Chain Ceilings Change Event Margin
 //msgp:vartuple Debt LaneID Slot BlockRef Fees Call Probe Feed Doom Predecessor Try Name
-//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Overhead Refused Told
+//msgp:vartuple Ticket Tickets Manifest Member Seat Record Forgotten Supply Update FeedSet Terms Overhead Refused Told Shrunk
+//msgp:replace Content with:packedContent
 //msgp:replace contracts.Outcome with:uint8
 
 type (
 	packedAddress [20]byte
 	packedHash    [32]byte
 	packedAmount  [4]uint64
+	packedContent [8]byte
 )
 
 type (
@@ -287,6 +289,15 @@ type Order struct {
 	Rehearsal *Rehearsal
 	// Story is set from version 8. See StorySoFar.
 	Story *Story
+	// Shrunk is set once only the order's key, chain, revision and end are left, from version 8. Its Inclusion then has no fee, and no block's hash.
+	Shrunk *Shrunk
+}
+
+// Shrunk stands for what a shrunk order has lost.
+type Shrunk struct {
+	Content Content
+	// Ran means that its call was made, and that the end is that call's own.
+	Ran bool
 }
 
 // Told counts the events that have shown an order in each of its ends. Only an adoption, or a final block's reorg, makes more than one.

@@ -56,10 +56,8 @@ func (l diskLog) verify(path string) {
 	l.must(errors.Join(table.ValidateBlockChecksums(), table.Close()))
 }
 
-// unverified is the store as its replica has it, which verifies each table as it sends it. Reading a year's orders first would take minutes.
-type unverified struct{ *store }
-
-func (s unverified) Checkpoint(dir string) (index uint64, err error) {
+// Checkpoint makes a copy of the state in dir. Whoever sends it checks what it reads, since checking a year's orders first would take minutes.
+func (s *store) Checkpoint(dir string) (index uint64, err error) {
 	err = s.useDisk(func() error {
 		if err := s.save(true); err != nil {
 			return err
@@ -73,14 +71,11 @@ func (s unverified) Checkpoint(dir string) (index uint64, err error) {
 	return index, err
 }
 
-// Checkpoint makes a copy of the state in dir, and verifies it.
-func (s *store) Checkpoint(dir string) (index uint64, err error) {
-	if index, err = (unverified{s}).Checkpoint(dir); err != nil {
-		return 0, err
-	}
+// Verify checks the tables of a copy.
+func (s *store) Verify(dir string) error {
 	files, err := os.ReadDir(dir)
 	for _, f := range files {
 		diskLog{s.node.Log}.verify(filepath.Join(dir, f.Name()))
 	}
-	return index, err
+	return err
 }

@@ -44,6 +44,8 @@ type disk struct {
 	log     diskLog
 	keys    keyFilter
 	closed  bool
+
+	reclaimer reclaimer
 }
 
 // diskLog is Pebble's logger.
@@ -161,6 +163,7 @@ func (d *disk) close() error {
 		return nil
 	}
 	d.closed = true
+	d.reclaimer.stop()
 	return d.db.Close()
 }
 

@@ -107,7 +107,7 @@ func (s *store) keepSaving(ctx context.Context) error {
 		case first := <-s.saver.scans:
 			err = s.useDisk(func() error { return s.scan(first) })
 		case <-poll.C:
-			err = cmp.Or(s.saveIfDue(&last), s.measureDisk(), s.useDisk(s.fillFilter))
+			err = cmp.Or(s.saveIfDue(&last), s.measureDisk(), s.useDisk(s.fillFilter), s.useDisk(s.reclaim))
 			s.watchBackup()
 		case <-s.saver.sound.Done():
 			return context.Cause(s.saver.sound)

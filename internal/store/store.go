@@ -120,7 +120,7 @@ func run(ctx context.Context, node *config.Node) error {
 	s.metrics, cfg.Metrics, cfg.OnNote = newMetrics(s, registry), registry, s.receiveNote
 	cfg.Verify = diskLog{node.Log}.verify
 	cfg.Witnessed, cfg.StateBytes, cfg.ReserveBytes = s.witnessed, s.saver.size.Load, int64(node.Cluster.Tuning.MinFreeDisk)
-	if s.replica, err = replica.Open(cfg, unverified{s}); err != nil {
+	if s.replica, err = replica.Open(cfg, s); err != nil {
 		return errors.Join(err, s.disk.close())
 	}
 	// Peers stay connected until the replica has handed over.

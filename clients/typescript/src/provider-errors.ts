@@ -29,6 +29,13 @@ export const codes = {
 export const unknownError = (cause: unknown) =>
   new ProviderError({ code: codes.unknown, message: String(cause) }, { cause });
 
+/** A receipt that was made up from what is left would lack the call, and under a guard its logs. */
+export const shrunkError = (order: Order) =>
+  new ProviderError({
+    code: codes.unsupported,
+    message: `${summary(order)}; it has shrunk, and the archive has the rest`,
+  });
+
 export function providerError(cause: unknown): ProviderError {
   if (cause instanceof ProviderError) return cause;
   const refused = cause instanceof KestrelError && cause.refused && !(cause instanceof UnknownOutcomeError);

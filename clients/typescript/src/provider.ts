@@ -4,7 +4,7 @@ import type { Kestrel } from "./client.ts";
 import { Endpoint, isRevert } from "./endpoint.ts";
 import { handleOf, Job } from "./job.ts";
 import { type Call, lower, neverRuns, shared } from "./keys.ts";
-import { codes, JobHasRunError, ProviderError, providerError, unknownError } from "./provider-errors.ts";
+import { codes, JobHasRunError, ProviderError, providerError, shrunkError, unknownError } from "./provider-errors.ts";
 import {
   failedReceipt,
   lastAttempt,
@@ -18,6 +18,9 @@ import {
 import { Step, type StepOptions } from "./steps.ts";
 import { anyTime, type Turn, Turns } from "./turns.ts";
 import type { Address, Hex, Order } from "./types.ts";
+
+/** The errors that no wait outlasts. */
+const lasting = [codes.unauthorized, codes.unsupported];
 
 export type ProviderConfig = {
   chainId: number;
@@ -276,6 +279,7 @@ export class KestrelProvider implements Eip1193Provider {
     const given = this.#job.given.get(lower(hash));
     for (const key of given ? [given] : (await this.#sender.prefixes()).map((prefix) => prefix + lower(hash))) {
       const order = await this.#job.orders.read(key);
+      if (order?.shrunk) throw shrunkError(order);
       if (order) return { key, order };
     }
     return undefined;
@@ -286,7 +290,7 @@ export class KestrelProvider implements Eip1193Provider {
     try {
       return await read();
     } catch (cause) {
-      if (this.#job.given.has(lower(hash)) && providerError(cause).code !== codes.unauthorized) return null;
+      if (this.#job.given.has(lower(hash)) && !lasting.includes(providerError(cause).code)) return null;
       throw cause;
     }
   }

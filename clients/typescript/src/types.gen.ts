@@ -547,6 +547,10 @@ export interface Order {
    */
   unknownKey?: boolean;
   /**
+   * `shrunk` means that only the key, the chain, the revision, the end and its transaction are left. The archive has the rest, with the fee.
+   */
+  shrunk?: boolean;
+  /**
    * `stopping` is why an open order's call is being replaced by a no-op. The call may still win.
    */
   stopping?: Failure;

@@ -64,6 +64,14 @@ func paidByCurrentTry(o *client.Order) *big.Int {
 	return paid
 }
 
+func (t table) shrunk(o *client.Order) {
+	t.field("shrunk", "its call, its tries and its fee are in the archive")
+	if o.Outcome != "" {
+		t.field("transaction", o.TxHash)
+		t.field("block", o.BlockNumber)
+	}
+}
+
 // Order prints all that is known of one order.
 func Order(w io.Writer, o *client.Order) error {
 	return write(w, func(t table) {
@@ -105,7 +113,9 @@ func Order(w io.Writer, o *client.Order) error {
 		if r := o.WouldHaveGone; r != nil {
 			t.row("would have gone", fmt.Sprintf("at %s, in block %d", text(r.At), r.BlockNumber))
 		}
-		if o.ChainID != 0 {
+		if o.Shrunk {
+			t.shrunk(o)
+		} else if o.ChainID != 0 {
 			t.request(&o.Request)
 		}
 		t.field("accepted", o.AcceptedAt)

@@ -60,6 +60,9 @@ func (s *server) get(x *exchange) *client.Problem {
 		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
 	}
 	o := s.withErrorsSpelt(x.withoutOthersKeys(reply.Orders[0].Order()))
+	if include != "" && o.Shrunk != nil {
+		return fieldProblem(client.CodeInvalidField, "include", "the order has shrunk, so Kestrel no longer knows which logs are its own; without include, it shows its transaction")
+	}
 	if include != "" && o.Inclusion != nil && o.Inclusion.Outcome != order.TakenByOutsideTx {
 		return s.sendWithLogs(x, o)
 	}

@@ -132,6 +132,8 @@ func appendOrder(b []byte, saved *order.Order) []byte {
 	case saved.Void != nil && saved.Spec != saved.Void.Spec: // A revision has replaced its call.
 		o.number("chain_id", saved.Spec.ChainID)
 		o.number("revision", saved.Spec.Revision)
+	case saved.Shrunk != nil:
+		o.shrunk(saved)
 	case saved.Adoption != nil && saved.Adoption.Bare:
 		o.number("chain_id", saved.Spec.ChainID)
 		if saved.Adoption.Marked {

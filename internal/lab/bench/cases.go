@@ -122,6 +122,7 @@ var roomyCases = []benchCase{
 		prepare: standIn, goals: []goal{p99(25), keptPace},
 	})},
 	backupCase,
+	retentionCase,
 }
 
 // unfailing is the mix of the cases whose audit expects every order to take effect.

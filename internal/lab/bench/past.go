@@ -40,7 +40,17 @@ const (
 // past makes up confirmed orders of the same traders and markets as the load's, so that old and new keys interleave.
 type past struct {
 	*load.Exchange
-	began order.Time
+	began      order.Time
+	randomKeys bool
+}
+
+// Order may give it a key of 40 bytes: one of a million tags, and 128 random bits in hex.
+func (p past) Order(number uint64) *client.Request {
+	request := p.Exchange.Order(number)
+	if random := rand.New(rand.NewPCG(pastSeed, number*0x9e3779b97f4a7c15)); p.randomKeys {
+		request.Key = fmt.Sprintf("{%06d}%016x%016x", random.IntN(1e6), random.Uint64(), random.Uint64())
+	}
+	return request
 }
 
 func (p past) ended(id order.ID) *order.Order {
@@ -88,15 +98,24 @@ func fillWithNoise(bytes []byte, seed uint64) {
 	}
 }
 
-// preload stops the new cluster, fills its stores, and starts it again.
-func (r *run) preload(ctx context.Context) error {
+// storedRequest returns as much of a request as ended keeps.
+func storedRequest(r *client.Request) *client.Request {
+	return &client.Request{Key: r.Key, ChainID: r.ChainID, To: r.To, Data: r.Data, GasLimit: r.GasLimit, Exclusive: r.Exclusive, Preconditions: r.Preconditions}
+}
+
+func (r *run) past() (past, error) {
 	earlier := r.loadConfig()
 	earlier.Seed = subSeed(earlier.Seed, pastSeed)
 	exchange, err := load.NewExchange(earlier)
+	return past{exchange, order.TimeOf(time.Now().Add(-time.Duration(r.StoredKeys)*pastSpacing - time.Hour)), r.randomKeys}, err
+}
+
+// preload stops the new cluster, fills its stores, and starts it again.
+func (r *run) preload(ctx context.Context) error {
+	p, err := r.past()
 	if err != nil {
 		return err
 	}
-	p := past{exchange, order.TimeOf(time.Now().Add(-time.Duration(r.StoredKeys)*pastSpacing - time.Hour))}
 	stopped := r.local.Names(devnet.RoleExecutor, devnet.RoleStore)
 	cluster, err := config.Load(r.info.Config)
 	if err = cmp.Or(err, r.local.Terminate(r.local.Names(devnet.RoleExecutor)...), r.local.Terminate(stopped...)); err != nil {

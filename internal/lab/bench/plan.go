@@ -35,8 +35,10 @@ type plan struct {
 	Options
 	caseName string
 	traders  int
-	mix      load.Mix
-	patience time.Duration
+	// randomKeys gives the stored orders keys that do not compress.
+	randomKeys bool
+	mix        load.Mix
+	patience   time.Duration
 	// stages replaces the steady load.
 	stages func(*plan) []load.Stage
 	// peak is the highest rate that the chains must fit, as a multiple of Rate.

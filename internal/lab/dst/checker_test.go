@@ -323,6 +323,10 @@ func (k *checker) submitted(spec *order.Spec, result wire.Result) {
 	if k.answeredByRecovery(spec, result) {
 		return
 	}
+	if left := result.Order.Order(); left != nil && left.Shrunk != nil {
+		result.Order = order.Redact(k.whole(left))
+		k.auditShrunkAnswer(spec, result.Status, result.Order.Order())
+	}
 	switch result.Status {
 	case wire.Saved, wire.AlreadySaved:
 		r.saved = append(r.saved, spec)
@@ -377,6 +381,7 @@ func (k *checker) got(key string, since int, orders []*order.Order) {
 		require(since == 0, "a read misses %s", key)
 		return
 	}
+	orders[0] = k.whole(orders[0])
 	require(slices.ContainsFunc(k.record(key).versions[max(since-1, 0):], func(o *order.Order) bool {
 		o = o.Seconded()
 		return o.State == orders[0].State && len(o.Attempts) == len(orders[0].Attempts) && o.Spec.Equal(orders[0].Spec)

@@ -41,6 +41,9 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 	for _, change := range changes {
 		k.auditChange(k.withItsTerms(k.withSignatures(change.New)), command.Time)
 	}
+	for i := range command.Ops {
+		k.auditShrink(state, &command.Ops[i])
+	}
 	for _, lane := range state.Lanes() {
 		chain := state.Chain(lane.ID.ChainID)
 		whole := k.lane(order.LaneID{ChainID: chain.ID})

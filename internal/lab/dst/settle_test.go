@@ -381,9 +381,15 @@ func (k *checker) auditScans(s *store) {
 	for _, id := range k.w.lanes {
 		slot := order.Slot{Lane: id}
 		for _, o := range ledger.Scan(s.disk, &wire.Request{Slots: &wire.Slots{From: slot, Limit: ledger.MaxPage}}).Page() {
+			require(o.Shrunk == nil, "%s lists %s, which has shrunk, in a slot", s.Name, o.Spec.Key)
 			slot = o.FirstSlotFrom(slot)
 			require(k.slots[slot] == k.keys[o.Spec.Key], "%s lists %s in another's slot", s.Name, o.Spec.Key)
 			slots, slot.Nonce = slots+1, slot.Nonce+1
+		}
+	}
+	for _, r := range k.slots {
+		if s.ledger.Order(r.key).Shrunk != nil {
+			slots++
 		}
 	}
 	require(slots == len(k.slots), "%s lists %d of %d slots", s.Name, slots, len(k.slots))

@@ -90,6 +90,7 @@ type universe struct {
 
 // world is one shard, and in most runs the only one. See shards_test.go.
 type world struct {
+	archive archive
 	// deadKey is one with which no signer can sign.
 	deadKey common.Address
 	// enforces makes clients declare conditions that the venue enforces.

@@ -52,6 +52,8 @@ func (f *File) Check(path string) (*Cluster, error) {
 	set(&cluster.Shards, f.Shards)
 	cluster.Backup = Backup{Target: strings.TrimSpace(f.Backup.Target), Keep: defaultKeep, Archive: strings.TrimSpace(f.Backup.Archive)}
 	c.require(cluster.Backup.Archive == "" || cluster.Backup.Target != "", "[backup]", "archive: the backup writes it, so first run `kestrel backup init`")
+	c.duration("[backup]", "order_retention", &cluster.Backup.OrderRetention, f.Backup.OrderRetention, time.Second)
+	c.require(f.Backup.OrderRetention == nil || cluster.Backup.Archive != "", "[backup]", "order_retention: only what an archive holds can shrink, so set archive too")
 	c.duration("[backup]", "keep", &cluster.Backup.Keep, f.Backup.Keep, time.Second)
 	c.require(f.ID != "", "id", "missing: `kestrel init` writes it")
 	if !c.require(cluster.Shards >= 1 && cluster.Shards <= order.Buckets, "shards", "must be from 1 to %d", order.Buckets) {

@@ -49,6 +49,9 @@ type Backup struct {
 	Keep   time.Duration
 	// Archive is empty in a cluster that keeps none.
 	Archive string
+	// OrderRetention is how long an ended order stays whole. Zero is for ever, which is the default since shrinking deletes detail that only
+	// the archive then has. It saves three quarters of a store's disk, so set it once that runs short. See journal/retention.md.
+	OrderRetention time.Duration
 }
 
 // defaultKeep lets damage that is done before a weekend be undone after it.

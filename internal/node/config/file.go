@@ -202,6 +202,8 @@ type BackupFile struct {
 	Keep *Duration `toml:"keep,omitempty"`
 	// Archive is another directory or prefix, where the backup keeps ended orders as daily JSON Lines, unencrypted.
 	Archive string `toml:"archive,omitempty"`
+	// OrderRetention is how long an ended order stays whole, as in `"90d"`. It then shrinks to its key and its end, once the archive holds it. By default none does.
+	OrderRetention *Duration `toml:"order_retention,omitempty"`
 }
 
 // TuningFile is the [tuning] table.

@@ -57,6 +57,8 @@ type archiver struct {
 	render   Render
 	// failures counts the passes that have failed in a row. Each tries the next store.
 	failures int
+	// shrinking is how much of the last pass went on that, at the leader's pace.
+	shrinking time.Duration
 }
 
 func (a *archiver) run(ctx context.Context) {
@@ -75,12 +77,17 @@ func (a *archiver) run(ctx context.Context) {
 		}
 		target, err := OpenTarget(settings.Archive, a.paths)
 		if err == nil {
-			more, err = a.pass(ctx, a.shelf.on(target), sources[a.failures%len(sources)])
+			var before order.Time
+			if settings.OrderRetention != 0 {
+				before = order.TimeOf(began.Add(-settings.OrderRetention))
+			}
+			more, err = a.pass(ctx, a.shelf.on(target), sources[a.failures%len(sources)], before)
 		}
-		last, due, trouble = settings, time.Now().Add(min(max(restPerPass*time.Since(began), minArchiveRest), maxArchiveRest)), nil
+		took := time.Since(began) - a.shrinking
+		last, due, trouble, a.shrinking = settings, time.Now().Add(min(max(restPerPass*took, minArchiveRest), maxArchiveRest)), nil, 0
 		if err != nil {
 			a.failures++
-			due, trouble = time.Now().Add(restFactor*time.Since(began)+listPeriod), fmt.Errorf("archiving: %w", err)
+			due, trouble = time.Now().Add(restFactor*took+listPeriod), fmt.Errorf("archiving: %w", err)
 			return false, trouble
 		}
 		if a.failures = 0; more {
@@ -95,11 +102,11 @@ func oldestFirst(files []dayFile) []dayFile {
 	return files
 }
 
-// pass brings some files up to a store's state, and reports whether others are due.
-func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled) (more bool, err error) {
+// pass brings some files up to a store's state, and has their orders shrink that ended before due. It reports whether other files wait.
+func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order.Time) (more bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, passPatience)
 	defer cancel()
-	index, err := a.readIndex(ctx, shelf)
+	index, indexed, err := a.readIndex(ctx, shelf)
 	if err != nil {
 		return false, err
 	}
@@ -109,15 +116,18 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled) (more boo
 			d.discard()
 		}
 	}()
-	offer, err := a.readDays(ctx, from, index, drafts)
-	if err != nil || len(drafts) == 0 {
+	offer, err := a.readDays(ctx, from, index, drafts, due)
+	if err == nil && offer.Shrunk && !indexed { // As beneath a volume that is not mounted.
+		return false, fmt.Errorf("%w%s", errNoIndex, shelf.prefix+indexName)
+	} else if err != nil || len(drafts) == 0 {
 		return false, err
 	}
-	var failures []error
-	for _, file := range oldestFirst(slices.Collect(maps.Keys(drafts))) {
+	var failure error
+	files := oldestFirst(slices.Collect(maps.Keys(drafts)))
+	for _, file := range files {
 		now, err := a.replace(ctx, shelf, from, drafts[file], index[file])
 		if err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", shelf.nameOf(file), err))
+			failure = fmt.Errorf("%s: %w", shelf.nameOf(file), err)
 			break // A later day may hold an order that this one has yet to give up.
 		}
 		if now.Digest = offer.Digests[file]; now.Size == 0 {
@@ -127,19 +137,33 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled) (more boo
 		}
 	}
 	text, _ := json.MarshalIndent(index, "", " ") // Numbers always encode.
-	return offer.More, errors.Join(append(failures, shelf.Put(ctx, shelf.prefix+indexName, sectionOf(text)))...)
+	if err := errors.Join(failure, shelf.Put(ctx, shelf.prefix+indexName, sectionOf(text))); err != nil || due == 0 {
+		return offer.More, err
+	}
+	defer func(began time.Time) { a.shrinking = time.Since(began) }(time.Now())
+	for _, file := range files {
+		count, err := a.shrink(ctx, shelf, drafts[file], index[file].Size)
+		if count > 0 {
+			a.log.Info("orders have shrunk", "day", file, "orders", count)
+		}
+		if err != nil {
+			return false, fmt.Errorf("shrinking the orders of %s: %w", file, err)
+		}
+	}
+	return offer.More, nil
 }
 
 func (s Shelf) nameOf(file dayFile) string { return s.prefix + string(file) + daySuffix }
 
 // readIndex returns an entry for each file that is there. One that is not as it was written has no digest.
-func (a *archiver) readIndex(ctx context.Context, shelf Shelf) (map[dayFile]written, error) {
+func (a *archiver) readIndex(ctx context.Context, shelf Shelf) (_ map[dayFile]written, indexed bool, _ error) {
 	var noted map[dayFile]written
-	if stream, err := shelf.Get(ctx, shelf.prefix+indexName); err == nil {
+	stream, err := shelf.Get(ctx, shelf.prefix+indexName)
+	if indexed = err == nil; indexed {
 		_ = json.NewDecoder(stream).Decode(&noted) // Without it every file is compared.
 		_ = stream.Close()
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return nil, false, err
 	}
 	listed, err := shelf.List(ctx, shelf.prefix)
 	index := map[dayFile]written{}
@@ -157,12 +181,17 @@ func (a *archiver) readIndex(ctx context.Context, shelf Shelf) (map[dayFile]writ
 			index[file] = written{Size: stored.Size}
 		}
 	}
-	return index, err
+	for file := range noted {
+		if _, there := index[file]; !there && err == nil {
+			a.log.Warn("a file has gone from the archive; only the orders that have not shrunk can be written again", "object", shelf.nameOf(file))
+		}
+	}
+	return index, indexed, err
 }
 
 // readDays makes a draft of each file that a store offers.
-func (a *archiver) readDays(ctx context.Context, from polled, index map[dayFile]written, drafts map[dayFile]*draft) (offer dayOffer, _ error) {
-	days := &dayRequest{Digests: map[dayFile]uint64{}}
+func (a *archiver) readDays(ctx context.Context, from polled, index map[dayFile]written, drafts map[dayFile]*draft, due order.Time) (offer dayOffer, _ error) {
+	days := &dayRequest{Digests: map[dayFile]uint64{}, Due: due}
 	for file, was := range index {
 		if days.Digests[file] = was.Digest; was.Lost > 0 {
 			days.Again = append(days.Again, file)
@@ -184,12 +213,12 @@ func (a *archiver) readDays(ctx context.Context, from polled, index map[dayFile]
 			}
 			drafts[file] = d
 		}
-		return a.fillDrafts(fields, drafts)
+		return a.fillDrafts(fields, drafts, due)
 	})
 	return offer, err
 }
 
-func (a *archiver) fillDrafts(fields *bufio.Reader, drafts map[dayFile]*draft) (err error) {
+func (a *archiver) fillDrafts(fields *bufio.Reader, drafts map[dayFile]*draft, due order.Time) (err error) {
 	for row, line := []byte(nil), []byte(nil); ; {
 		if row, err = readField(fields, row); errors.Is(err, io.EOF) {
 			return nil
@@ -205,7 +234,7 @@ func (a *archiver) fillDrafts(fields *bufio.Reader, drafts map[dayFile]*draft) (
 			return fmt.Errorf("it sent %q, which is of no day that it offered", o.Spec.Key)
 		}
 		line = append(a.render(line[:0], order.Redact(o).Order()), '\n')
-		if err := d.add(o, line); err != nil {
+		if err := d.add(o, line, due); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
 // keysPerLookup bounds how long one request holds up a store's checkpoints.
@@ -36,6 +37,8 @@ type draft struct {
 // note is what a draft remembers of an order that the store has sent.
 type note struct {
 	Key keyHash
+	ledger.Archived
+	Due bool
 }
 
 type keyHash [16]byte
@@ -71,8 +74,8 @@ func unnamedFile(dir string) (*os.File, error) {
 
 func (d *draft) discard() { _, _ = d.lines.Close(), d.notes.Close() } // Nothing more is read from them.
 
-func (d *draft) add(o *order.Order, line []byte) error {
-	return errors.Join(d.write(line), binary.Write(d.noted, binary.BigEndian, note{Key: hashOfKey(o.Spec.Key)}))
+func (d *draft) add(o *order.Order, line []byte, due order.Time) error {
+	return errors.Join(d.write(line), binary.Write(d.noted, binary.BigEndian, note{hashOfKey(o.Spec.Key), ledger.ArchivedAs(o), isDue(o, due)}))
 }
 
 func (d *draft) write(line []byte) error {

@@ -41,6 +41,8 @@ type dayRequest struct {
 	Digests map[dayFile]uint64
 	// Again are wanted even if they have not changed.
 	Again []dayFile
+	// Due is the time before which ended orders are to shrink, or zero. Their files are wanted too.
+	Due order.Time
 }
 
 // dayOffer follows the answer. After it come the rows of its files, in no order.
@@ -48,14 +50,25 @@ type dayOffer struct {
 	Digests map[dayFile]uint64
 	// More means that other files are due too.
 	More bool
+	// Shrunk means that the archive must hold what the store no longer does.
+	Shrunk bool
 }
 
 // offerDays finds the files whose rows have changed. The oldest go first, so that an order which has ended anew leaves
 // its old file before it enters the new one.
 func offerDays(view ledger.Disk, r *dayRequest, generation uint64, pace func(bytes int) error) (*dayOffer, error) {
-	digests := map[dayFile]uint64{}
+	digests, due := map[dayFile]uint64{}, map[dayFile]bool{}
 	for row := range ledger.AllEnded(view) {
-		digests[fileOf(row.At, row.Carrier)] += xxhash.Sum64(row.Row)
+		file := fileOf(row.At, row.Carrier)
+		if digests[file] += xxhash.Sum64(row.Row); row.At < r.Due && !due[file] {
+			o := new(order.Order)
+			if _, err := o.UnmarshalMsg(row.Row); err != nil {
+				return nil, err
+			}
+			if isDue(o, r.Due) {
+				due[file] = true
+			}
+		}
 		if err := pace(len(row.Row)); err != nil {
 			return nil, err
 		}
@@ -66,8 +79,11 @@ func offerDays(view ledger.Disk, r *dayRequest, generation uint64, pace func(byt
 		}
 	}
 	changed := slices.DeleteFunc(slices.Collect(maps.Keys(digests)), func(f dayFile) bool { return digests[f] == r.Digests[f] })
-	offer := &dayOffer{Digests: map[dayFile]uint64{}, More: len(changed) > filesPerPass}
-	for _, files := range [][]dayFile{changed, r.Again} {
+	offer := &dayOffer{Digests: map[dayFile]uint64{}, More: len(changed) > filesPerPass, Shrunk: ledger.ShrunkIn(view) > 0}
+	if offer.More { // One of these could pass a day that must be written first.
+		due, r.Again = nil, nil
+	}
+	for _, files := range [][]dayFile{changed, r.Again, slices.Collect(maps.Keys(due))} {
 		for _, file := range oldestFirst(files)[:min(len(files), filesPerPass)] {
 			offer.Digests[file] = digests[file]
 		}

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -30,6 +31,8 @@ type books struct {
 	target     *memory
 	// today is the day of January 2027 on the stores' clock.
 	today int
+	// due is zero without retention.
+	due order.Time
 }
 
 func newBooks(t *testing.T) *books {
@@ -74,15 +77,19 @@ func (b *books) ask(_ context.Context, _ string, r request, use func(answer, io.
 		must.Do(b, sendDays(out, b.disk, r.Days, b.generation, func(int) error { return nil }))
 		must.Do(b, out.Flush())
 	}
+	if r.Shrink != nil {
+		b.apply(ledger.Op{Shrink: &ledger.Shrink{Keep: 24 * time.Hour, Orders: r.Shrink}})
+	}
 	return use(answer{Standing: Standing{Generation: b.generation}, Archives: true, Ends: ledger.EndsOf(b.disk, r.Ends)}, &rest)
 }
 
 // pass is that of a new process.
 func (b *books) pass(target Target) (more bool, _ error) {
 	a := &archiver{writer: &writer{stores: b, scratch: b.TempDir(), log: slog.New(slog.DiscardHandler)}, render: func(to []byte, o *order.Order) []byte {
-		return fmt.Appendf(to, `{"key":%q,"chain_id":%d}`, o.Spec.Key, o.Spec.ChainID)
+		return fmt.Appendf(to, `{"key":%q,"whole":%t}`, o.Spec.Key, o.Spec.Trigger != nil)
 	}}
-	return a.pass(b.Context(), ShelfOf(target, "test", 0), polled{Standing: Standing{Generation: b.generation}})
+	a.survey.ranked = []polled{{Standing: Standing{Generation: b.generation, Leading: true}}}
+	return a.pass(b.Context(), ShelfOf(target, "test", 0), polled{Standing: Standing{Generation: b.generation}}, b.due)
 }
 
 // days returns the day of each line, by its key. No key may have two.
@@ -96,7 +103,7 @@ func (b *books) days() map[string]int {
 		}
 		for line := range strings.Lines(string(must.Get(io.ReadAll(must.Get(gzip.NewReader(bytes.NewReader(object.content))))))) {
 			key := strings.Split(line, `"`)[3]
-			if days[key] != 0 || !strings.Contains(line, `"chain_id":1`) {
+			if days[key] != 0 || !strings.Contains(line, `"whole":true`) {
 				b.Fatalf("%s stands twice, or has lost its detail: %s", key, line)
 			}
 			days[key] = day.YearDay()
@@ -184,5 +191,48 @@ func TestADayThatCannotBeReadIsNotWrittenOver(t *testing.T) {
 		if expectText(t, err, name, "put it back"); !slices.Equal(b.target.objects[name].content, cut) {
 			t.Error("it was replaced")
 		}
+	}
+}
+
+func TestAnOrderShrinksOnlyOnceTheArchiveHoldsItAndItsLineThenStays(t *testing.T) {
+	for calls, reached := 0, true; reached; calls++ {
+		b := newBooks(t)
+		b.end(1, "a", "b")
+		older := b.disk.Clone()
+		b.end(2, "c")
+		b.due = b.now() + 1
+		b.end(3, "young")
+		target := &interrupted{Target: b.target, calls: calls, before: func() error { return syscall.ENOSPC }}
+		_, _ = b.pass(target)
+		reached = target.calls < 0
+		want := map[string]int{"a": 1, "b": 1, "c": 2, "young": 3}
+		for key, day := range want {
+			if b.ledger.Order(key).Shrunk != nil && b.days()[key] != day {
+				t.Fatalf("after %d calls %s has shrunk, and the archive has %v", calls, key, b.days())
+			}
+		}
+		for range 2 {
+			if b.expectArchive(want); ledger.ShrunkIn(b.disk) != 3 {
+				t.Fatalf("%d have shrunk", ledger.ShrunkIn(b.disk))
+			}
+		}
+		b.restore(older)
+		b.expectArchive(want)
+		b.end(4, "c")
+		want["c"] = 4
+		b.expectArchive(want)
+	}
+}
+
+func TestNothingIsWrittenOrShrunkWhereTheArchiveOfShrunkOrdersIsNot(t *testing.T) {
+	b := newBooks(t)
+	b.end(1, "a")
+	b.end(3, "b")
+	b.due = b.now()
+	b.expectArchive(map[string]int{"a": 1, "b": 3})
+	b.end(5, "c")
+	b.due, b.target = b.now(), newMemory()
+	if _, err := b.pass(b.target); !errors.Is(err, errNoIndex) || len(b.target.objects) > 0 || ledger.ShrunkIn(b.disk) != 1 {
+		t.Errorf("it says %v", err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
 // Each request has a connection to itself:
@@ -32,6 +33,8 @@ type request struct {
 	// Days asks for the ended orders that the archive lacks, and Ends when some keys ended.
 	Days *dayRequest `json:",omitempty"`
 	Ends []string    `json:",omitempty"`
+	// Shrink are orders that the archive holds. Only the leader takes them.
+	Shrink []ledger.Archived `json:",omitempty"`
 	// Progress is for the store to report, since it outlives a backup that dies.
 	Progress progress
 }
@@ -70,7 +73,9 @@ type answer struct {
 	// Archives means that a dayOffer follows. Ends has a time for each of the request's, or zero.
 	Archives bool
 	Ends     []order.Time `json:",omitempty"`
-	Problem  string
+	// Shrunk is how many of the request's have.
+	Shrunk  int `json:",omitempty"`
+	Problem string
 }
 
 func sendJSON(conn *link.Conn, kind byte, value any) error {

@@ -34,10 +34,13 @@ type Store interface {
 	// Committed and Checkpoint are those of its replica and its machine.
 	Committed(from uint64, maxBytes int) ([]replica.Entry, error)
 	Checkpoint(dir string) (index uint64, err error)
-	// View gives use the state in a checkpoint.
+	// Verify checks a checkpoint's files. View gives use its state, and checks what that reads.
+	Verify(dir string) error
 	View(dir string, use func(ledger.Disk) error) error
 	// Ends is ledger.EndsOf, for the state on disk. It returns nil if that has failed.
 	Ends(keys []string) []order.Time
+	// Shrink takes its time, and returns how many orders have shrunk.
+	Shrink(ctx context.Context, orders []ledger.Archived) (int, error)
 }
 
 // Source is a store's side of the backup.
@@ -69,6 +72,11 @@ func (s *Source) Serve(ctx context.Context, conn *link.Conn, store Store, scratc
 		err = s.sendArchive(ctx, conn, out, r.Days, a, store, filepath.Join(scratch, "archive"))
 	case r.Ends != nil:
 		a.Ends = store.Ends(r.Ends)
+		err = sendJSON(conn, kindAnswer, a)
+	case r.Shrink != nil:
+		if a.Shrunk, err = store.Shrink(ctx, r.Shrink); err != nil {
+			a.Problem = err.Error()
+		}
 		err = sendJSON(conn, kindAnswer, a)
 	default:
 		err = sendLog(conn, out, a, store, r.From)
@@ -126,6 +134,9 @@ func (s *Source) sendBase(ctx context.Context, conn *link.Conn, out *bufio.Write
 		return sendParts(out, ledger.Rows(view), r.Salt, r.Held, scanPace(ctx, conn))
 	})
 	if err != nil || a.InParts {
+		return err
+	}
+	if err := store.Verify(scratch); err != nil {
 		return err
 	}
 	files := tar.NewWriter(out)

@@ -203,6 +203,8 @@ func (l *Ledger) apply(op *Op) (out Outcome) {
 		out.Refusal = l.lift(op.Lift)
 	case op.Rehearsed != nil:
 		l.rehearse(op.Rehearsed)
+	case op.Shrink != nil:
+		out.Shrunk = l.shrink(op.Shrink)
 	case op.HaltAll != "":
 		l.haltInWords(op.HaltAll)
 	case op.Holdups != nil:

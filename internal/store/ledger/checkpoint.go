@@ -60,6 +60,10 @@ func (l *Ledger) Checkpoint() *Checkpoint {
 	cp.set([]byte{tableFence}, []byte{})
 	cp.set([]byte{tableMeta}, encode([]byte{l.Version()}, &l.meta))
 	cp.set(lineageKey, encode(nil, &l.lineage))
+	for _, key := range l.unlisted {
+		cp.set(key, nil)
+	}
+	l.unlisted = nil
 	cp.takeRecovery(&l.recovery)
 	cp.takeLostCalls(l.ran)
 	cp.takeNeighbours(&l.neighbours)
@@ -116,6 +120,10 @@ func (cp *Checkpoint) Write(batch Batch) {
 		}
 		var buf []byte
 		for v := range fetched(cp.orders) {
+			if v.order.Shrunk != nil {
+				batch.Delete(orderKey(v.id))
+				continue
+			}
 			buf = encode(buf[:0], v.order)
 			batch.Set(orderKey(v.id), buf)
 		}
@@ -191,6 +199,11 @@ func (cp *Checkpoint) index(written, o *order.Order) {
 	id := encodeID(o.ID)
 	if written == nil {
 		cp.set(indexKey(o.Spec.Key), id)
+	}
+	if o.Shrunk != nil {
+		cp.set(shrunkKey(o.ID), encodeShrunk(nil, o))
+	} else if written != nil && written.Shrunk != nil {
+		cp.set(shrunkKey(o.ID), nil)
 	}
 	if o.OwnsSlot() && (written == nil || !written.HasSlot()) {
 		cp.set(slotKey(o.Slot()), id)

@@ -70,6 +70,63 @@ func (z AfterRule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Archived) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Sum)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Archived) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Order.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sum, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Archived) Msgsize() (s int) {
+	s = 1 + z.Order.Msgsize() + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -453,8 +510,8 @@ func (z *KeyMove) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 43
-	o = append(o, 0xdc, 0x0, 0x2b)
+	// array header, size 44
+	o = append(o, 0xdc, 0x0, 0x2c)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Submit)))
 	for za0001 := range z.Submit {
 		o, err = z.Submit[za0001].MarshalMsg(o)
@@ -747,6 +804,24 @@ func (z *Op) MarshalMsg(b []byte) (o []byte, err error) {
 		if err != nil {
 			err = msgp.WrapError(err, "Holdups")
 			return
+		}
+	}
+	if z.Shrink == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendDuration(o, z.Shrink.Keep)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Shrink.Orders)))
+		for za0011 := range z.Shrink.Orders {
+			// array header, size 2
+			o = append(o, 0x92)
+			o, err = z.Shrink.Orders[za0011].Order.MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Shrink", "Orders", za0011, "Order")
+				return
+			}
+			o = msgp.AppendUint64(o, z.Shrink.Orders[za0011].Sum)
 		}
 	}
 	return
@@ -1627,6 +1702,90 @@ func (z *Op) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Shrink = nil
+		} else {
+			if z.Shrink == nil {
+				z.Shrink = new(Shrink)
+			}
+			var zb0018 uint32
+			zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Shrink")
+				return
+			}
+			for zb0018 > 0 {
+				z.Shrink.Keep, bts, err = msgp.ReadDurationBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shrink", "Keep")
+					return
+				}
+				if zb0018--; zb0018 == 0 {
+					break
+				}
+				var zb0019 uint32
+				zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Shrink", "Orders")
+					return
+				}
+				if cap(z.Shrink.Orders) >= int(zb0019) {
+					z.Shrink.Orders = (z.Shrink.Orders)[:zb0019]
+				} else {
+					z.Shrink.Orders = make([]Archived, zb0019)
+				}
+				for za0011 := range z.Shrink.Orders {
+					var zb0020 uint32
+					zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Shrink", "Orders", za0011)
+						return
+					}
+					for zb0020 > 0 {
+						bts, err = z.Shrink.Orders[za0011].Order.UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shrink", "Orders", za0011, "Order")
+							return
+						}
+						if zb0020--; zb0020 == 0 {
+							break
+						}
+						z.Shrink.Orders[za0011].Sum, bts, err = msgp.ReadUint64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Shrink", "Orders", za0011, "Sum")
+							return
+						}
+						if zb0020--; zb0020 == 0 {
+							break
+						}
+						for ; zb0020 > 0; zb0020-- {
+							bts, err = msgp.Skip(bts)
+							if err != nil {
+								err = msgp.WrapError(err)
+								return
+							}
+						}
+					}
+				}
+				if zb0018--; zb0018 == 0 {
+					break
+				}
+				for ; zb0018 > 0; zb0018-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1790,6 +1949,14 @@ func (z *Op) Msgsize() (s int) {
 		s += msgp.NilSize
 	} else {
 		s += z.Holdups.Msgsize()
+	}
+	if z.Shrink == nil {
+		s += msgp.NilSize
+	} else {
+		s += 1 + msgp.DurationSize + msgp.ArrayHeaderSize
+		for za0011 := range z.Shrink.Orders {
+			s += 1 + z.Shrink.Orders[za0011].Order.Msgsize() + msgp.Uint64Size
+		}
 	}
 	return
 }
@@ -2054,6 +2221,111 @@ func (z *Ruling) Msgsize() (s int) {
 		s += z.Doom.Msgsize()
 	}
 	s += z.RefusedSince.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Shrink) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendDuration(o, z.Keep)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
+	for za0001 := range z.Orders {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Orders[za0001].Order.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders", za0001, "Order")
+			return
+		}
+		o = msgp.AppendUint64(o, z.Orders[za0001].Sum)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Shrink) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Keep, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keep")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Orders")
+			return
+		}
+		if cap(z.Orders) >= int(zb0002) {
+			z.Orders = (z.Orders)[:zb0002]
+		} else {
+			z.Orders = make([]Archived, zb0002)
+		}
+		for za0001 := range z.Orders {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Orders", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				bts, err = z.Orders[za0001].Order.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Order")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Orders[za0001].Sum, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Orders", za0001, "Sum")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Shrink) Msgsize() (s int) {
+	s = 1 + msgp.DurationSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Orders {
+		s += 1 + z.Orders[za0001].Order.Msgsize() + msgp.Uint64Size
+	}
 	return
 }
 

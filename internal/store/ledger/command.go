@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -9,7 +11,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
 //msgp:replace common.Address with:packedAddress
-//msgp:vartuple Holdups Waited Spell Rehearsed Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
+//msgp:vartuple Shrink Archived Holdups Waited Spell Rehearsed Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -99,6 +101,8 @@ type Op struct {
 	Rehearsed []Rehearsed
 	// Holdups goes with any other operation, or stands alone for orders that have left the queue already. It counts from version 8.
 	Holdups *Holdups
+	// Shrink counts from version 8.
+	Shrink *Shrink
 
 	// proven may hold a proof for each transaction of Journal. It is not in the log.
 	proven []proof
@@ -126,6 +130,18 @@ type Spell struct {
 	Signer   common.Address
 	Cause    order.Cause
 	From, To order.Time
+}
+
+// Shrink names orders that an archive holds. Those that are still as it has them shrink, if they ended at least Keep ago.
+type Shrink struct {
+	Keep   time.Duration
+	Orders []Archived
+}
+
+// Archived is one version of an ended order. See ArchivedAs.
+type Archived struct {
+	Order order.ID
+	Sum   uint64
 }
 
 // Rehearsed is what a sift found of a suspended order.
@@ -221,7 +237,9 @@ type Outcome struct {
 	Missing bool
 	// Committed is how many transactions of a Journal were committed, and Refusal why no more were, or why a watch or a suspension was not changed.
 	Committed int
-	Refusal   error
+	// Shrunk is how many orders Shrink has shrunk.
+	Shrunk  int
+	Refusal error
 	// Member is the place of the member for which a carrier was refused, if it was for one.
 	Member *int
 	// Followed answers an Observation that had the current epoch.

@@ -28,6 +28,7 @@
 //   - Orders that depend on each other: groups, after, teams, forerunners, doom.
 //   - Following a chain: observe, blocks, receipts, nonces, halts, causes. For the reorg of a final block: forks, undone.
 //   - Reading: scan*, find, events, book*, tallies.
+//   - The archive and retention: ended, shrink*. For a backup's parts: eras.
 //   - guard_*: carriers, their members and their tickets.
 //   - watches*: definitions, subjects and runs. Package subject decides what an answer calls for.
 //   - outside*: transactions that the journal lacks, and their adoption.

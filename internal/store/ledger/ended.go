@@ -15,11 +15,11 @@ type Ended struct {
 	Carrier bool
 }
 
-// AllEnded visits those of a saved state, by their IDs. What it yields is valid until the next step.
+// AllEnded visits those of a saved state that have not shrunk, by their IDs. What it yields is valid until the next step.
 func AllEnded(view Disk) iter.Seq[Ended] {
 	return func(yield func(Ended) bool) {
 		for _, row := range scanTable(view, tableOrder) {
-			if _, at := timesOf(row); at != 0 && !yield(Ended{row, at, order.IsCarrierKey(keyOf(row))}) {
+			if at := endedAtOf(row); at != 0 && !yield(Ended{row, at, order.IsCarrierKey(keyOf(row))}) {
 				return
 			}
 		}
@@ -45,10 +45,9 @@ func keyOf(row []byte) string {
 	return string(key)
 }
 
-func timesOf(row []byte) (accepted, ended order.Time) {
-	rest, _ := accepted.UnmarshalMsg(skipFields(row, 3))
-	_, _ = ended.UnmarshalMsg(rest)
-	return accepted, ended
+func endedAtOf(row []byte) (at order.Time) {
+	_, _ = at.UnmarshalMsg(skipFields(row, 4))
+	return at
 }
 
 func skipFields(row []byte, count int) []byte {

@@ -38,7 +38,10 @@ func VersionOf(view Disk) uint8 {
 // Rows visits a whole state in the order of its keys. What it yields is valid until the next step.
 func Rows(view Disk) iter.Seq[Row] {
 	return func(yield func(Row) bool) {
-		began, _ := timesOf(view.Get(orderKey(1)))
+		var began order.Time
+		if nextID(view) > 1 {
+			began = readOrders(view, []order.ID{1})[0].AcceptedAt
+		}
 		since := func(hour uint64) uint64 { return era(hour - min(hour, hourOf(began))) }
 		for key, value := range view.Scan(nil, []byte{math.MaxUint8}) {
 			row := Row{Key: key, Value: value}
@@ -56,9 +59,12 @@ func Rows(view Disk) iter.Seq[Row] {
 				if key[len(key)-1] == '}' { // A tag's row changes for as long as its account trades.
 					row.Era++
 				}
+			case tableShrunk:
+				head, _ := readShrunkHead(value)
+				row.Era = since(hourOf(head.ended))
 			case tableOrder:
 				row.Era = math.MaxUint64
-				if _, ended := timesOf(value); ended != 0 {
+				if ended := endedAtOf(value); ended != 0 {
 					row.Era = since(hourOf(ended))
 				}
 			}

@@ -86,7 +86,7 @@ func (l *Ledger) rebase(c *chain, base *wire.Nonces) {
 	for _, slot := range base.Slots {
 		if ln := c.lane(slot.Lane.Signer); ln != nil {
 			used[ln] = min(slot.Nonce, ln.Final)
-			if slot.Nonce > ln.Final && base.At.Number > 0 {
+			if slot.Nonce > ln.Final && base.At.Number > 0 || max(used[ln], ln.First) < ln.ShrunkTo {
 				return
 			}
 		}

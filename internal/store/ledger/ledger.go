@@ -26,6 +26,8 @@ type Ledger struct {
 	// ran holds the rows of tableRan that have changed since the last saved checkpoint.
 	ran    map[string]*cachedCalls
 	events eventLog
+	// unlisted are the rows of hashes and slots that orders have lost by shrinking, since the last checkpoint was taken.
+	unlisted [][]byte
 	// recovery is zero unless the store has ever gone back in time.
 	recovery   recovery
 	neighbours neighbours

@@ -131,6 +131,9 @@ func (l *Ledger) endAs(saved *order.Order, spec *order.Spec, adoption *order.Ado
 		if l.version >= 6 && spec.Revision != saved.Spec.Revision { // The token of the revision that ran is not known.
 			adopted.SubmittedBy = ""
 		}
+		if saved.Shrunk != nil { // The archive looks for it under that day.
+			adopted.EndedAt = saved.EndedAt
+		}
 		l.put(saved, adopted)
 	}
 	if c := l.chains[tx.Slot.Lane.ChainID]; c != nil && adoption.Listed {
@@ -148,6 +151,9 @@ func (l *Ledger) adopted(slot order.Slot, a wire.Adopt) (done wire.Resolution) {
 }
 
 func callRan(o *order.Order) bool {
+	if o.Shrunk != nil {
+		return o.Shrunk.Ran
+	}
 	if o.Inclusion == nil {
 		return false
 	}

@@ -1448,8 +1448,8 @@ func (z *halts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -1550,6 +1550,11 @@ func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Start.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Start")
+		return
+	}
+	o, err = z.ShrunkTo.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ShrunkTo")
 		return
 	}
 	return
@@ -1774,6 +1779,14 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ShrunkTo.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShrunkTo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1788,7 +1801,7 @@ func (z *laneRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *laneRecord) Msgsize() (s int) {
-	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize() + z.Kept.Msgsize() + z.LapsedTo.Msgsize() + z.SavedPace.Msgsize() + z.OwnersNonce.Msgsize() + z.Start.Msgsize()
+	s = 3 + z.Lane.Msgsize() + z.Base.Msgsize() + z.SettleTo.Msgsize() + z.TakenBelow.Msgsize() + z.Ahead.Msgsize() + z.AheadAt.Msgsize() + msgp.IntSize + z.Behind.Msgsize() + z.Pending.Msgsize() + msgp.BoolSize + 1 + msgp.StringPrefixSize + len(z.Doubt.Why) + msgp.BoolSize + msgp.IntSize + z.Outside.Msgsize() + z.Halts.Msgsize() + z.Stall.Msgsize() + z.Foreign.Msgsize() + z.Adopted.Msgsize() + z.SelfSend.Msgsize() + z.Kept.Msgsize() + z.LapsedTo.Msgsize() + z.SavedPace.Msgsize() + z.OwnersNonce.Msgsize() + z.Start.Msgsize() + z.ShrunkTo.Msgsize()
 	return
 }
 
@@ -1953,8 +1966,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 17
-	o = append(o, 0xdc, 0x0, 0x11)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -2029,6 +2042,12 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.SettleAt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "SettleAt")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Shrunk)
+	o, err = z.LastShrunk.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastShrunk")
 		return
 	}
 	return
@@ -2254,6 +2273,22 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Shrunk, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shrunk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.LastShrunk.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastShrunk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2288,7 +2323,7 @@ func (z *meta) Msgsize() (s int) {
 			s += z.Suspensions[za0005].Msgsize()
 		}
 	}
-	s += z.SettleAt.Msgsize()
+	s += z.SettleAt.Msgsize() + msgp.Uint64Size + z.LastShrunk.Msgsize()
 	return
 }
 

@@ -51,6 +51,9 @@ type meta struct {
 	Suspensions []*order.Suspension
 	// SettleAt is when more of a long backlog may end. It is set from version 8.
 	SettleAt order.Time
+	// Shrunk counts the orders that have ever shrunk, from version 8. LastShrunk is the highest ID among them.
+	Shrunk     uint64
+	LastShrunk order.ID
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.
@@ -200,6 +203,8 @@ type laneRecord struct {
 	OwnersNonce order.Nonce
 	// Start counts from version 8.
 	Start laneStart
+	// ShrunkTo is above every slot of an order that has shrunk. No reorg is followed below it.
+	ShrunkTo order.Nonce
 }
 
 // laneStart is what is known of a lane's key until the lane starts.

@@ -53,6 +53,8 @@ func (l *Ledger) noteUnnamedFees() { l.meta.UnnamedFees = l.version >= 8 }
 // mayLackFees returns the FeeIncomplete of an order that is changing. old may be nil. See journal/bug-295-lost-tries-fees.md.
 func (l *Ledger) mayLackFees(old, o *order.Order) bool {
 	switch {
+	case old != nil && old.Shrunk != nil:
+		return true
 	case l.version < 8 || l.Generation() == 0:
 		return false
 	case old != nil && (old.FeeIncomplete || old.Ended() && old.Adoption == o.Adoption):

@@ -186,7 +186,7 @@ func (l *Ledger) lookUpFor(terms *order.Spec) *order.Order {
 		if saved != nil && saved.Spec.Revision >= terms.Revision && !saved.CancelledInAdvance() {
 			terms = saved.Spec
 		}
-		if last := l.lastLostTry(calls, saved, terms); last != nil {
+		if last := l.lastLostTry(calls, saved, terms); last != nil && (saved == nil || saved.Shrunk == nil) { // That has lost its terms, and has failed already.
 			return l.endAsLost(terms.Key, last, terms)
 		}
 	}

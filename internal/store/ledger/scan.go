@@ -54,12 +54,13 @@ func PageSize(limit int) int { return min(max(limit, 1), MaxPage) }
 func prefixEnd(prefix []byte) []byte { return append(slices.Clip(prefix), math.MaxUint8) }
 
 // nextID returns the ID that the next order will get.
-func nextID(view Disk) order.ID {
-	var m meta
+func nextID(view Disk) order.ID { return readMeta(view).LastOrder + 1 }
+
+func readMeta(view Disk) (m meta) {
 	if value := view.Get([]byte{tableMeta}); value != nil {
 		mustDecode(value[1:], &m)
 	}
-	return m.LastOrder + 1
+	return m
 }
 
 func listOpen(view Disk, list *wire.List, reply *wire.Reply) {

@@ -60,7 +60,7 @@ const (
 // grow at their end, so every checkpoint also writes the key after them. In quiet times their small
 // files then overlap, and are merged instead of piling up.
 func SpanEnd(key []byte) []byte {
-	for _, start := range []byte{tableBlock, tableEvents, tableGroup, tableKey, tableLane, tableOrder, tableOpen, tableSlot} {
+	for _, start := range []byte{tableAttempt, tableBlock, tableEvents, tableGroup, tableKey, tableLane, tableOrder, tableOpen, tableSlot} {
 		if key[0] < start {
 			return []byte{start}
 		}
@@ -119,6 +119,10 @@ func readOrders(disk Disk, ids []order.ID) []*order.Order {
 	}
 	orders := make([]*order.Order, len(ids))
 	for i, value := range disk.GetAll(keys) {
+		if value == nil {
+			orders[i] = decodeShrunk(ids[i], disk.Get(shrunkKey(ids[i])))
+			continue
+		}
 		orders[i] = new(order.Order)
 		mustDecode(value, orders[i])
 	}

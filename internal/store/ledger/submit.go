@@ -116,7 +116,7 @@ func (l *Ledger) credited(saved *order.Order, s Submission) *order.Spec {
 
 // compareSaved returns Saved if spec may replace the saved order, or else the answer to it.
 func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status {
-	terms := saved.NewestSpec()
+	terms, submitted := saved.NewestSpec(), spec
 	if l.version >= 7 {
 		spec = spec.SpeltAs(terms)
 	}
@@ -129,7 +129,9 @@ func (l *Ledger) compareSaved(saved *order.Order, spec *order.Spec) wire.Status 
 		return wire.AlreadySaved
 	case spec.Revision < terms.Revision:
 		return wire.StaleRevision
-	case spec.Revision == terms.Revision && spec.Equal(terms) && sameRearm:
+	case spec.Revision == terms.Revision && saved.Shrunk == nil && spec.Equal(terms) && sameRearm:
+		return wire.AlreadySaved
+	case spec.Revision == terms.Revision && saved.Shrunk != nil && l.isRepeatOf(saved, submitted):
 		return wire.AlreadySaved
 	case spec.Revision == terms.Revision:
 		return wire.Conflict

@@ -53,6 +53,8 @@ func checkTransition(old, fresh *order.Order, version uint8) error {
 	switch {
 	case old.ID != fresh.ID || old.Spec != fresh.Spec && old.Spec.Key != fresh.Spec.Key:
 		return errors.New("its key or ID changes")
+	case old.Shrunk != nil && fresh.Adoption == nil:
+		return errors.New("it has shrunk, and only an adoption can change it")
 	case !fresh.Ended() && fresh.HasSlot() != (fresh.State >= order.Sent):
 		return errors.New("an open order has a slot exactly if it is sent or included")
 	case old.Ticket != fresh.Ticket && !old.Ticket.IsZero():

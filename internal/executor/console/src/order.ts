@@ -145,6 +145,7 @@ function drawOrder(order: Order): Child[] {
     ["Submitted by", order.submittedBy],
     ["Cancelled by", order.cancelledBy],
     ["Adopted", order.adoptedBy && h("span", {}, code(order.txHash), ` by ${order.adoptedBy}`)],
+    ["Shrunk", order.shrunk && h("span", {}, "The archive has its call, its tries and its fee. ", code(order.txHash))],
     ["Stopping", failure(order.stopping)],
     ["Outcome", [order.outcome, skipReason && words(skipReason), order.revertReason].filter(Boolean).join(": ")],
     ["Last check", lastCheck && `${failure(lastCheck)} (${seen(lastCheck)})`],
@@ -188,9 +189,11 @@ function drawOrder(order: Order): Child[] {
     h("h3", {}, "Attempts"),
     order.attempts.length > 0
       ? h("div", { class: "scroll" }, table(attemptColumns(order), order.attempts))
-      : order.tries
-        ? "Nothing has been signed since the last try was given up."
-        : "Nothing has been signed.",
+      : order.shrunk
+        ? "Any are in the archive."
+        : order.tries
+          ? "Nothing has been signed since the last try was given up."
+          : "Nothing has been signed.",
     ...earlierTries(order),
     request.length > 0 && h("h3", {}, "Request"),
     h("dl", { class: "facts" }, ...request),
