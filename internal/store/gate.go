@@ -80,11 +80,16 @@ func (s *store) witnessed() (commit replica.Position, heard bool) {
 }
 
 // watchRoster tells the dispatcher of a voter that the restart gate keeps out because its commits are not the shard's.
-// It also warns of stores that have no vote.
+// It also warns of stores that have no vote, and of this one while it catches up.
 func (s *store) watchRoster(ctx context.Context) {
 	for range threads.Ticks(ctx, conflictPeriod) {
 		status := s.replica.Status()
 		s.node.Warnings.Set("roster", withoutVotes(s.node.Current().Stores, s.shard, status)...)
+		var fetching []wire.Warning
+		if doing := s.replica.CatchingUp(); doing != "" {
+			fetching = append(fetching, wire.Warning{Kind: wire.CatchingUp, Node: s.node.Name, Detail: doing})
+		}
+		s.node.Warnings.Set("fetching", fetching...)
 		s.lead(func(now dispatch.Clock) { s.leader.Conflict(status.Conflict, now) })
 	}
 }

@@ -183,7 +183,7 @@ func (s *store) ready() error {
 		return fmt.Errorf("the restart gate is not open: %s", status.Gate)
 	case status.Leader == "":
 		return errors.New("the shard has no leader")
-	case s.replica.Stranded():
+	case s.replica.CatchingUp() != "":
 		return errors.New("it is fetching what it has missed")
 	case s.stuck():
 		return errors.New("its state does not answer, as when a read of its disk hangs")

@@ -94,6 +94,8 @@ const (
 	RefusingForDisk WarningKind = "disk_full"
 	// NoBackup means that the configuration names no target.
 	NoBackup WarningKind = "no_backup"
+	// CatchingUp names a store that is fetching what it has missed.
+	CatchingUp WarningKind = "catching_up"
 	// NotAVoter names a configured store that has no vote.
 	NotAVoter WarningKind = "not_a_voter"
 	// WitnessUnsaved means that a signer cannot keep its file, so after a restart it would notice no rollback.

@@ -95,7 +95,7 @@ func shardTroubles(shard *client.Shard) []client.Warning {
 			spare++
 		}
 	}
-	troubles := nodesDown("store", stores, "Or it has stored nothing new for 5 s. Its shard runs while a majority of its stores does.")
+	troubles := nodesDown("store", stores, "Or it has stored nothing new for 5 s, as while it is catching up. Its shard runs while a majority of its stores does.")
 	for i := range troubles {
 		troubles[i].Detail = fmt.Sprintf("shard %d can lose %d more", shard.Shard, spare)
 		if spare <= 0 {

@@ -56,6 +56,10 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Why:    "A store has less than min_free_disk. It would refuse new orders if it led, and it stops if its disk fills.",
 		Advice: "Make room on its disk, or start it on a larger, empty one.",
 	},
+	wire.CatchingUp: {
+		Why:    "A store is fetching what it has missed from another. It counts as down until it has it all.",
+		Advice: "Wait, and do not empty it. If the detail names a fault that lasts, mend that.",
+	},
 	wire.NotAVoter: {
 		Why:    "A store is in cluster.toml and has no vote, as after force-recover. The shard can lose fewer stores than the file suggests.",
 		Advice: "Start it on an empty directory and add it with `kestrel store replace --new NAME`, or delete its table.",

@@ -90,6 +90,7 @@ func (n *Node) fetchLoop() {
 		if err == nil || n.ctx.Err() != nil {
 			continue
 		}
+		f.say(err.Error())
 		if time.Since(f.warnedAt) > noticePeriod {
 			f.warnedAt = time.Now()
 			n.cfg.Logger.Warn("catching up was interrupted, and will go on", "error", err)
@@ -108,6 +109,7 @@ func (f *fetcher) fetch() error {
 		if s.commit >= s.goal {
 			if fetched || s.goal != 0 {
 				f.with((*consensus.Core).Rejoin)
+				f.say("")
 			}
 			return nil
 		}
@@ -136,7 +138,7 @@ func (f *fetcher) standing() (s standing, err error) {
 	f.mu.Unlock()
 	l := f.dir.label()
 	if l == nil || l.At.Index <= f.log.State().Commit || l.Roster.Generation != generation {
-		f.metrics.copyLeft.Set(0)
+		f.copyLeft.Store(0)
 		return s, f.dir.remove()
 	}
 	s.begun, s.patient = l.Source, f.stuckSince.IsZero() || time.Since(f.stuckSince) < f.patienceFor(l)
@@ -202,12 +204,21 @@ func (n *Node) watchProgress(ctx context.Context, giveUp func()) {
 	}
 }
 
-// Stranded reports whether the leader has said that this node must fetch, and has not yet taken it back.
-func (n *Node) Stranded() bool {
+// CatchingUp says what this node is fetching, or why it cannot. It is empty unless the leader takes the node for stranded.
+func (n *Node) CatchingUp() string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.advice.Term == n.view.Term && n.advice.Goal != 0
+	if n.advice.Term != n.view.Term || n.advice.Goal == 0 {
+		return ""
+	}
+	doing := cmp.Or(n.doing, "it is looking for a source")
+	if left := n.copyLeft.Load(); left > 0 {
+		doing += fmt.Sprintf("; %d MiB of its copy are left", left>>20+1)
+	}
+	return doing
 }
+
+func (f *fetcher) say(doing string) { f.with(func(*consensus.Core) { f.doing = doing }) }
 
 // whenTaken offers the core something until it no longer says ErrNotYet.
 func (f *fetcher) whenTaken(s *session, take func(*consensus.Core) error) (err error) {
@@ -225,6 +236,7 @@ func (f *fetcher) whenTaken(s *session, take func(*consensus.Core) error) (err e
 
 func (f *fetcher) fetchLog(s *session) error {
 	after := f.Status().Commit
+	f.say("it is fetching the log from " + s.Peer.Name)
 	f.cfg.Logger.Info("catching up from a peer's log", "peer", s.Peer.Name, "after", after)
 	if err := s.Send(kindWish, jsonFrame{wish{After: after}}); err != nil {
 		return err
@@ -269,7 +281,7 @@ func (f *fetcher) fetchCopy(s *session) error {
 		if err := f.receiveFile(s.Conn, f.dir.files(), l.Files[p.File]); err != nil {
 			return err
 		}
-		f.metrics.copyLeft.Sub(float64(l.Files[p.File].Size - p.From))
+		f.copyLeft.Add(p.From - l.Files[p.File].Size)
 	}
 	var v consensus.Voucher
 	if err := expect(s.Conn, kindVoucher, &v); err != nil {
@@ -304,12 +316,13 @@ func (f *fetcher) prepare(l *label) ([]piece, error) {
 		return nil, err // The machine has this state, and only the log must learn of that.
 	}
 	pieces, missing := f.dir.missing(l)
-	f.metrics.copyLeft.Set(float64(missing))
+	f.copyLeft.Store(missing)
 	free, err := f.cfg.freeBytes()
 	if needed := missing + f.cfg.RetainBytes; err == nil && free < needed {
 		err = fmt.Errorf("%w: a copy of the state needs %d MiB more; make room, or start this store on an empty data directory", syscall.ENOSPC, (needed-free)>>20+1)
 	}
 	if err == nil {
+		f.say("it is copying the state of " + l.Source)
 		f.cfg.Logger.Info("copying a peer's state", "peer", l.Source, "index", l.At.Index, "mib", l.bytes()>>20, "mib_left", missing>>20)
 	}
 	return pieces, err

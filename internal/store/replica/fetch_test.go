@@ -227,10 +227,14 @@ func TestTheKeptLogGivesWayToACopyAndToTheDisk(t *testing.T) {
 }
 
 func TestKeptBudget(t *testing.T) {
-	for _, c := range []struct{ kept, state, free, reserve, want int64 }{
-		{0, 30, 101, 1, 30}, {0, 300, 101, 1, 50}, {50, 300, 51, 1, 50}, {50, 300, 11, 1, 30}, {0, 300, 1, 2, 0},
+	for _, c := range []struct {
+		kept, state, free, reserve int64
+		supplying                  bool
+		want                       int64
+	}{
+		{0, 40, 101, 1, false, 10}, {0, 40, 101, 1, true, 40}, {0, 300, 101, 1, true, 50}, {50, 300, 51, 1, false, 50}, {50, 300, 11, 1, true, 30}, {0, 300, 1, 2, true, 0},
 	} {
-		if got := keptBudget(c.kept, c.state, c.free, c.reserve); got != c.want {
+		if got := keptBudget(c.kept, c.state, c.free, c.reserve, c.supplying); got != c.want {
 			t.Errorf("%+v: got %d", c, got)
 		}
 	}
@@ -251,10 +255,10 @@ func TestACopyGoesOnThroughElections(t *testing.T) {
 	if status := s.away.node.Status(); status.Gate == GateOpen || status.Applied != 0 {
 		t.Errorf("in the middle of its copy, it is at %+v", status)
 	}
-	eventually(t, "it says that it is stranded", s.away.node.Stranded)
+	eventually(t, "it says what it does", func() bool { return strings.HasSuffix(s.away.node.CatchingUp(), "; 6 MiB of its copy are left") })
 	release(nil)
 	s.wantCopies(1.1)
-	eventually(t, "it no longer does", func() bool { return !s.away.node.Stranded() })
+	eventually(t, "it no longer does", func() bool { return s.away.node.CatchingUp() == "" })
 }
 
 // moveOn has the others drop from their logs all that a copy made so far holds.
@@ -350,6 +354,7 @@ func TestACopyWaitsForRoom(t *testing.T) {
 	s.free[s.away.Name].Store(1 << 20)
 	s.start(s.away)
 	eventually(t, "it has been refused twice", func() bool { return count(s.away.node.metrics.snapshots.WithLabelValues("failed")) >= 2 })
+	eventually(t, "it asks for room", func() bool { return strings.Contains(s.away.node.CatchingUp(), "make room") })
 	if sent := s.sent("copy"); sent > 0 {
 		t.Errorf("%d bytes were sent to a disk that has no room", sent)
 	}

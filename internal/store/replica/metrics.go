@@ -7,7 +7,6 @@ import (
 
 type metrics struct {
 	syncSeconds prometheus.Histogram
-	copyLeft    prometheus.Gauge
 	sentBytes   *prometheus.CounterVec
 	snapshots   *prometheus.CounterVec
 }
@@ -36,8 +35,10 @@ func newMetrics(n *Node) *metrics {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "kestrel_raft_kept_log_bytes", Help: "The log that is kept on disk for a store that is away.",
 	}, func() float64 { return float64(n.kept.Bytes()) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "kestrel_raft_copy_left_bytes", Help: "What this node still lacks of a copy of the state.",
+	}, func() float64 { return float64(n.copyLeft.Load()) })
 	return &metrics{
-		copyLeft: factory.NewGauge(prometheus.GaugeOpts{Name: "kestrel_raft_copy_left_bytes", Help: "What this node still lacks of a copy of the state."}),
 		sentBytes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_raft_catch_up_sent_bytes_total", Help: "Bytes sent to stores that are catching up, by kind: log or copy.",
 		}, []string{"kind"}),

@@ -39,6 +39,7 @@ type Node struct {
 	replacing                            *semaphore.Weighted
 	// progress rises with each thing that is fetched. damagedThrough is how far the kept log was found unreadable.
 	progress, damagedThrough atomic.Uint64
+	copyLeft                 atomic.Int64 // bytes
 
 	mu     sync.Mutex
 	core   *consensus.Core
@@ -46,6 +47,7 @@ type Node struct {
 	peers  map[consensus.ID]*peer
 	pins   map[consensus.ID]*pin
 	advice advice // the last from a leader, which may be this node
+	doing  string // what fetchLoop does, for an operator
 }
 
 // Open reads the log in cfg.Dir. An empty directory is a lost disk. Run must be called, and releases the directory.

@@ -65,8 +65,15 @@ func (n *Node) receiveAdvice(s *session, a advice) {
 	})
 }
 
-// keptBudget is how large the kept log may be: no larger than a copy, and at most half of the room that the disk can spare.
-func keptBudget(kept, state, free, reserve int64) int64 {
+// replayCost is about how many bytes of a copy take as long as one of the kept log, which must be applied.
+const replayCost = 4
+
+// keptBudget is how large the kept log may be: quicker to catch up from than a copy, and at most half of the room that the
+// disk can spare. While a peer is being supplied, it may be as large as the state, since that peer would have to begin again.
+func keptBudget(kept, state, free, reserve int64, supplying bool) int64 {
+	if !supplying {
+		state /= replayCost
+	}
 	return max(0, min(state, (kept+free-reserve)/2))
 }
 
@@ -94,7 +101,8 @@ func (n *Node) retain() error {
 		}
 	})
 	free, err := n.cfg.freeBytes()
-	budget := keptBudget(n.kept.Bytes(), n.cfg.StateBytes(), free, n.cfg.ReserveBytes)
+	supplying, pinErr := n.dropIdlePins(needed, free < n.cfg.ReserveBytes)
+	budget := keptBudget(n.kept.Bytes(), n.cfg.StateBytes(), free, n.cfg.ReserveBytes, supplying)
 	durable := n.machine.Durable()
 	keep := min(durable, n.log.Horizon(n.cfg.RetainBytes), n.log.State().Commit)
 	if needed < keep && budget > 0 {
@@ -107,22 +115,25 @@ func (n *Node) retain() error {
 		keepForPeers = n.log.Horizon(peerRetention * n.cfg.RetainBytes)
 	}
 	n.with(func(c *consensus.Core) { c.Compact(durable, keep, keepForPeers) })
-	return errors.Join(err, n.kept.Trim(max(needed, n.damagedThrough.Swap(0)), budget), n.dropIdlePins(needed, free < n.cfg.ReserveBytes))
+	return errors.Join(err, pinErr, n.kept.Trim(max(needed, n.damagedThrough.Swap(0)), budget))
 }
 
 // dropIdlePins gives up the checkpoints that nobody will finish. Each holds on to files that the state has since replaced.
-func (n *Node) dropIdlePins(needed uint64, diskLow bool) (err error) {
+// It reports whether any peer is being supplied, or has a checkpoint to come back for.
+func (n *Node) dropIdlePins(needed uint64, diskLow bool) (supplying bool, err error) {
 	n.mu.Lock()
 	pins, generation := slices.Collect(maps.Values(n.pins)), n.view.Generation
 	n.mu.Unlock()
 	for _, p := range pins {
 		if !p.TryLock() {
+			supplying = true
 			continue
 		}
 		if p.label != nil && (diskLow || needed >= p.label.At.Index || !n.leadsOn(p.label, generation)) {
 			err = errors.Join(err, p.drop())
 		}
+		supplying = supplying || p.label != nil
 		p.Unlock()
 	}
-	return err
+	return supplying, err
 }
