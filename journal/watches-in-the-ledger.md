@@ -34,10 +34,25 @@ The leader asks the same pure function whether an answer would change anything, 
 | Do runs retry reverts? | No. Each revert ends the run, and the subject counts it. | Two counters would multiply. |
 | Runs that fail unsigned | Pauses of their own, from 1 s to 5 minutes | Without them, an order with no trigger whose call reverts makes a key at each round trip. |
 | A new version at `max_runs` | It takes the place of the subject's old run, which is cancelled early. So does a thirteenth open run. | Dust would otherwise take the place of any loan that moves. After a reorg the old version just gets another run. |
-| Removing a watch | No run gets a new try from that entry on, and all are cancelled, 2,048 subjects to an entry | [Suspended](suspensions.md), they would never be resolved again. Nothing is lost: adding the watch again arms each version that has not traded. |
+| Removing a watch | No run gets a new try from that entry on, and all are cancelled, 2,048 subjects to an entry | Suspending them is [worse](#why-a-removed-watch-is-not-suspended). Nothing is lost: adding the watch again arms each version that has not traded. |
 | A command that is delayed, as by a paused executor | It carries the position that each shard had, and changes nothing at another | Without that, a late copy of `add` would bring back a watch that has been removed, and trade. |
 | A name that comes back with another number of words in its subjects | Refused, so the ledger keeps that number for ever | Its subjects would have new tags. An independent tester, a model, traded every version again that way. |
 | A second watch on the same contract and resolver | Refused | Its sets have another tag, so each version would trade twice. |
+
+## Why a removed watch is not suspended
+
+The plan for version 8 was that a removed watch's runs are [suspended](suspensions.md): none is signed, and what is signed finishes. But nobody asks a removed watch's resolver, and a signed run may need fee bumps.
+So that was built (9e1b5238), and played in the simulation, plain and guarded. A run is signed while tips are 50 times the usual, the watch is removed, and the trader then cancels the stop.
+
+| The signed run | What follows |
+|---|---|
+| Finishes, as under a suspension | Kestrel's own bumps get the cancelled stop traded. |
+| Is suspended, and gets no bump | It blocks its lane for 37 s, until it is given up as stuck. |
+| Is cancelled | No trade, and the lane is free after 6 s. |
+
+Unsigned runs could be kept without that harm, but to no use. They can only be released on new answers, and their triggers would be read meanwhile: most of 4% of three providers' quotas, for 40,000 loans.
+Adding the watch again arms as many in 36 s. An operator who means to come back suspends the watch's prefix instead, which keeps every subject current.
+`TestARemovedWatchsSignedRunNeitherTradesNorBlocksItsLane` and `TestASuspendedWatchKeepsItsSubjectsArmed` hold both.
 
 ## Evidence
 
@@ -68,7 +83,7 @@ Stops on the toy venue, with one store, two executors, 8 keys and the default si
 | 40,000 guarded, from the price until all are mined | 7.0 and 7.8 s, and after the change below 8.6 and 8.7 s | 4.0 and 4.3 s |
 | 10,000 plain | 7.0 s, and after it 4.0 and 4.7 s | 4.1 s |
 
-A fired run is resolved once before it is signed, and one pass over 40,000 takes about 4 s here. That is most of the gap to a client's stops, and it is the price of signing only on a fresh answer.
+A fired run is [resolved once](watches-in-a-cascade.md) before it is signed, and one pass over 40,000 takes about 4 s here. That is most of the gap to a client's stops, and it is the price of signing only on a fresh answer.
 The first build also resolved each subject when its trade was mined, when that was final, and when the block of its closing was final. The last two could change nothing, and are gone. The times show no sure gain from that: they moved both ways.
 
 ## Not built

@@ -39,6 +39,12 @@ The core's own test has a model chain and a leader with no slow round, so that n
 They draw reorgs of traders' calls, false logs, short ranges, a paused follower, a changed resolver and dust, beside every other fault, restores and two shards among them. No version has traded twice in any seed.
 They found that a dispute's retries ended with their follower, and the faults that [the other page](watches-in-the-ledger.md#evidence) lists. The invariants were written after the code, and not before.
 
+A later seed of the core's test had a real subject wait behind a liar's inventions. A subject that a ballot put back kept only its place in the queue that it had been taken from. It now has one under each who named it.
+`TestEveryFaultOfWatchesTogetherSeeds` makes sure that one storm has two shards, a restore and all of those faults. Its 800 seeds passed, and one of 4,000 ordinary ones found [bug 692](bug-692-logs-of-a-replaced-final-block.md).
+
+`TestWatchesOnAnvil` has those faults beside real processes and anvil, and a venue that refuses no trade. Its judge reads only that venue's logs, on every branch: no version trades twice, each trade was due in some block, and none is left open.
+Three seeds, plain and guarded, were clean: about 2,800 trades through 175 reorgs and 22 restores. With runs' sets removed, and the watch blind to what had traded, it showed doubles on both routes.
+
 Of three safeguards that were removed in turn, the core's tests noticed all. Forty seeds of the simulation noticed none, so each now has a scenario there.
 
 ## Old logs behind providers
@@ -53,7 +59,10 @@ They lay in 40,000 blocks of the default simulated chain, behind the three ordin
 | A new stop afterwards | 135 to 300 ms in 8 |
 | At rest | 12 calls for logs a second: one for each endpoint and block |
 
-Two ballots of 100 are open at a time for old logs, so round trips set that pace, and not the quota.
+Two ballots of 100 are open at a time for old logs, so round trips set that pace, and not the quota. [The full case](watches-in-a-cascade.md#w1) has since been run on Aave.
+
+A real venue's history is far longer: 30 million blocks at 10,000 a call are 3,000 round trips. So an endpoint that is behind is asked for up to four ranges at once, one more after each that it answers. A failure sends it back to that range, and to one call.
+In the core's model, 100,000 blocks at 100 a call took 16.8 s where they had taken 44.8, in as many calls. More at once was not tried, since these calls share their part of the quota with the sweep of triggers.
 
 ## Aave V3
 
@@ -77,7 +86,7 @@ Blocks were full, so a next run came 2 to 13 blocks after the last. With 40 loan
 A view alone cannot keep it. A borrower can take exactly the same loan again, and nothing of theirs in Morpho shows that. The market's totals would, but they change with everyone's calls, so in a cascade each fired run would be replaced before it was signed.
 So the resolver is also the contract that orders call, and its version counts its own liquidations. That lets it work out the exact amount in the block too. It serves only the markets that it was given, since anyone can create one with a false oracle.
 
-`test/published/run -bench Morpho` passes on anvil and go-ethereum, plain and guarded: a covered loan, one with bad debt, the same loan taken again, a sound one, and one of an untrusted market. It needs npm, so CI runs neither it nor W2.
+`test/published/run -bench Morpho` passes on anvil and go-ethereum, plain and guarded: a covered loan, one with bad debt, the same loan taken again, a sound one, and one of an untrusted market. It needs npm.
 
 ## Not built
 
@@ -86,6 +95,5 @@ So the resolver is also the contract that orders call, and its version counts it
 - **Watches do not share calls for logs,** nor do shards.
 - **A refresh fetches the whole answer** from both endpoints, where a digest from one would do.
 - **Nothing is subscribed to.** A log is asked for when its head is seen.
-- **W1 has not been run on loans,** nor W2 with 4,000 of them or on go-ethereum.
 
 None of these can make a wrong trade. Each can only leave a subject without a run.

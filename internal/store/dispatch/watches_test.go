@@ -379,7 +379,9 @@ func TestRunsThatARivalHasTakenMakeWayAtOnce(t *testing.T) {
 	for n := range count {
 		s.resolve(owed(must.Get(order.ParseSubject(fmt.Sprint(n))), "", &order.Condition{Probe: oracle, Op: order.Lte}))
 	}
-	s.wait(100 * time.Millisecond)
+	for s.ledger.Counts()[order.Waiting] < count {
+		s.wait(100 * time.Millisecond)
+	}
 	s.show(block(3), 1, true)
 	asked := 0
 	for range 8 { // Too few round trips, unless each asks about more than the last.
@@ -389,6 +391,6 @@ func TestRunsThatARivalHasTakenMakeWayAtOnce(t *testing.T) {
 		}
 	}
 	if asked != count {
-		t.Errorf("%d of %d were asked for", asked, count)
+		t.Errorf("%d of %d were asked for, and the orders are %v", asked, count, s.ledger.Counts())
 	}
 }
