@@ -476,3 +476,5 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [692](bug-692-logs-of-a-replaced-final-block.md) | A watch never read the logs that replaced final blocks |
 | [686](bug-686-runs-were-not-counted.md) | A suspension's counts left out a watch's runs |
 | [687](bug-687-a-suspension-of-nothing.md) | A suspension that could match nothing was accepted |
+| [708](bug-708-unread-archive.md) | Nothing read the archive back |
+| [709, 710](bug-709-a-recovery-moves-a-trade.md) | A restore changed the archive's accounts |

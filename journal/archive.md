@@ -17,6 +17,7 @@ The price is that a pass reads every ended order, twice if a day has changed. It
 
 A day's old file may have a key that the store's day lacks. The store is asked when that key ended.
 
+- On a later day, by the same transaction, which a recovery has found: the line stays, and the index notes that ([bug 709](bug-709-a-recovery-moves-a-trade.md)).
 - On another day: the line goes. Days are written oldest first, and a failure ends the pass, so the key leaves one file before it enters the next.
 - Never, or it is open: a restore has lost that end. The line stays, since the trade was real, and the day is looked at in every pass until the key has ended again.
 

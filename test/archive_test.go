@@ -74,7 +74,7 @@ func TestTheArchiveHasEachEndOnceAndAShrunkKeyItsAnswersThroughARestore(t *testi
 	for _, o := range lost {
 		keys = append(keys, o.Key)
 	}
-	b.awaitArchive(dir, keys)
+	before := b.awaitArchive(dir, keys)
 	b.killBackup()
 	store := b.Names(devnet.RoleStore)[0]
 	must.Do(t, errors.Join(b.Kill(store), os.RemoveAll(b.Paths().Data(store))))
@@ -95,11 +95,15 @@ func TestTheArchiveHasEachEndOnceAndAShrunkKeyItsAnswersThroughARestore(t *testi
 	}
 	b.recover()
 	b.confirm(lost[1:]...)
-	lines := b.awaitArchive(dir, keys[1:])
-	if forgotten := lines[lost[0].Key]; forgotten == nil || forgotten.FeePaid == "" || lines[stops[1]] != nil {
-		t.Errorf("the order that nobody replayed is %+v, and the open one %+v", forgotten, lines[stops[1]])
+	later := b.trades("later", 1)[0]
+	b.confirm(later)
+	lines := b.awaitArchive(dir, []string{later.Key})
+	for key, line := range before { // The shrunk one, those that were replayed, and the one that was not.
+		if !reflect.DeepEqual(lines[key], line) {
+			t.Errorf("the line of %s has become %+v", key, lines[key])
+		}
 	}
-	if !reflect.DeepEqual(lines[stops[0]], cancelled) {
-		t.Errorf("the line of the shrunk order is %+v", lines[stops[0]])
+	if lines[stops[1]] != nil || !reflect.DeepEqual(lines[stops[0]], cancelled) {
+		t.Errorf("the open order has the line %+v, and the shrunk one %+v", lines[stops[1]], lines[stops[0]])
 	}
 }

@@ -162,11 +162,28 @@ func (c *backupVerifyCmd) Run(ctx context.Context) error {
 			witnessed = store.AskWitnessed(ctx, operator, shard)
 		}
 		c.expect(ctx, &reading, witnessed, "store")
-		if err := c.verify(ctx, cluster, shard, reading); err != nil {
+		if err := errors.Join(c.verify(ctx, cluster, shard, reading), c.verifyArchive(ctx, cluster, shard)); err != nil {
 			failures = append(failures, fmt.Errorf("shard %d: %w", shard, err))
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// verifyArchive leaves it out for a copy of the backup, which may be read where the archive is not.
+func (c *backupVerifyCmd) verifyArchive(ctx context.Context, cluster *config.Cluster, shard int) error {
+	if cluster.Backup.Archive == "" || c.From != "" {
+		return nil
+	}
+	target, err := backup.OpenToRead(cluster.Backup.Archive, config.PathsOf(c.Config))
+	if err != nil {
+		return err
+	}
+	files, lines, err := backup.VerifyArchive(ctx, backup.ShelfOf(target, cluster.ID, shard))
+	if err != nil {
+		return fmt.Errorf("the archive: %w", err)
+	}
+	fmt.Printf("The archive of shard %d has %d lines in %d files.\n", shard, lines, files)
+	return nil
 }
 
 // verify rebuilds every history, since a restore may be asked for any.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/link"
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/backup"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
@@ -67,7 +66,7 @@ func (s *store) View(dir string, use func(ledger.Disk) error) error {
 	return diskLog{s.node.Log}.view(dir, use)
 }
 
-func (s *store) Ends(keys []string) (ends []order.Time) {
+func (s *store) Ends(keys []string) (ends []ledger.End) {
 	_ = s.useDisk(func() error { ends = ledger.EndsOf(s.disk, keys); return nil }) // Its failure stops the store.
 	return ends
 }

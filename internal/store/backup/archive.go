@@ -9,16 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
-	"path"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
 // The archive has a file for each day, with a line for each order that ended on it. It follows the state, and no stream of
@@ -33,21 +30,10 @@ const (
 	passPatience = 6 * time.Hour
 
 	daySuffix = ".jsonl.gz"
-	indexName = "index.json"
 )
-
-var dayName = regexp.MustCompile(`^\d{4}-\d\d-\d\d\.jsonl\.gz$`)
 
 // Render appends an order as the API shows it.
 type Render func(to []byte, o *order.Order) []byte
-
-// written is what the archive's index has of a file. It only saves work.
-type written struct {
-	Digest uint64 `json:",string"`
-	Size   int64
-	// Lost counts the lines whose keys the store had not ended, as after a restore. They may yet end on another day.
-	Lost int `json:",omitempty"`
-}
 
 // archiver keeps one shard's archive.
 type archiver struct {
@@ -106,18 +92,21 @@ func oldestFirst(files []dayFile) []dayFile {
 func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order.Time) (more bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, passPatience)
 	defer cancel()
-	index, indexed, err := a.readIndex(ctx, shelf)
+	found, err := readArchive(ctx, shelf)
 	if err != nil {
 		return false, err
 	}
-	drafts := map[dayFile]*draft{}
+	a.tidy(ctx, shelf, found)
+	index, drafts := found.index, map[dayFile]*draft{}
 	defer func() {
 		for _, d := range drafts {
 			d.discard()
 		}
 	}()
 	offer, err := a.readDays(ctx, from, index, drafts, due)
-	if err == nil && offer.Shrunk && !indexed { // As beneath a volume that is not mounted.
+	if errors.Is(err, errEndedAnew) {
+		return true, shelf.writeIndex(ctx, index)
+	} else if err == nil && offer.Shrunk && !found.indexed { // As beneath a volume that is not mounted.
 		return false, fmt.Errorf("%w%s", errNoIndex, shelf.prefix+indexName)
 	} else if err != nil || len(drafts) == 0 {
 		return false, err
@@ -125,7 +114,7 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 	var failure error
 	files := oldestFirst(slices.Collect(maps.Keys(drafts)))
 	for _, file := range files {
-		now, err := a.replace(ctx, shelf, from, drafts[file], index[file])
+		now, err := a.replace(ctx, shelf, from, drafts[file], index)
 		if err != nil {
 			failure = fmt.Errorf("%s: %w", shelf.nameOf(file), err)
 			break // A later day may hold an order that this one has yet to give up.
@@ -136,8 +125,7 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 			index[file] = now
 		}
 	}
-	text, _ := json.MarshalIndent(index, "", " ") // Numbers always encode.
-	if err := errors.Join(failure, shelf.Put(ctx, shelf.prefix+indexName, sectionOf(text))); err != nil || due == 0 {
+	if err := errors.Join(failure, shelf.writeIndex(ctx, index)); err != nil || due == 0 {
 		return offer.More, err
 	}
 	defer func(began time.Time) { a.shrinking = time.Since(began) }(time.Now())
@@ -155,42 +143,20 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 
 func (s Shelf) nameOf(file dayFile) string { return s.prefix + string(file) + daySuffix }
 
-// readIndex returns an entry for each file that is there. One that is not as it was written has no digest.
-func (a *archiver) readIndex(ctx context.Context, shelf Shelf) (_ map[dayFile]written, indexed bool, _ error) {
-	var noted map[dayFile]written
-	stream, err := shelf.Get(ctx, shelf.prefix+indexName)
-	if indexed = err == nil; indexed {
-		_ = json.NewDecoder(stream).Decode(&noted) // Without it every file is compared.
-		_ = stream.Close()
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, false, err
+// tidy reports the files that have gone, and deletes what a kill has left long ago.
+func (a *archiver) tidy(ctx context.Context, shelf Shelf, found *listedArchive) {
+	for _, file := range found.gone {
+		a.log.Warn("a file has gone from the archive; only the orders that have not shrunk can be written again", "object", shelf.nameOf(file))
 	}
-	listed, err := shelf.List(ctx, shelf.prefix)
-	index := map[dayFile]written{}
-	for _, stored := range listed {
-		name := strings.TrimPrefix(stored.Name, shelf.prefix)
-		folder, base := path.Split(name)
-		switch file := dayFile(strings.TrimSuffix(name, daySuffix)); {
-		case folder != ordersFolder && folder != carriersFolder:
-		case isUnfinished(stored, dayName) && time.Since(stored.Modified) > passPatience:
-			err = cmp.Or(err, shelf.Delete(ctx, stored.Name))
-		case !dayName.MatchString(base):
-		case noted[file].Size == stored.Size:
-			index[file] = noted[file]
-		default:
-			index[file] = written{Size: stored.Size}
+	for _, stored := range found.unfinished {
+		if time.Since(stored.Modified) > passPatience {
+			_ = shelf.Delete(ctx, stored.Name) // The next pass tries again.
 		}
 	}
-	for file := range noted {
-		if _, there := index[file]; !there && err == nil {
-			a.log.Warn("a file has gone from the archive; only the orders that have not shrunk can be written again", "object", shelf.nameOf(file))
-		}
-	}
-	return index, indexed, err
 }
 
 // readDays makes a draft of each file that a store offers.
-func (a *archiver) readDays(ctx context.Context, from polled, index map[dayFile]written, drafts map[dayFile]*draft, due order.Time) (offer dayOffer, _ error) {
+func (a *archiver) readDays(ctx context.Context, from polled, index index, drafts map[dayFile]*draft, due order.Time) (offer dayOffer, _ error) {
 	days := &dayRequest{Digests: map[dayFile]uint64{}, Due: due}
 	for file, was := range index {
 		if days.Digests[file] = was.Digest; was.Lost > 0 {
@@ -213,15 +179,21 @@ func (a *archiver) readDays(ctx context.Context, from polled, index map[dayFile]
 			}
 			drafts[file] = d
 		}
-		return a.fillDrafts(fields, drafts, due)
+		return a.fillDrafts(fields, index, drafts, due)
 	})
 	return offer, err
 }
 
-func (a *archiver) fillDrafts(fields *bufio.Reader, drafts map[dayFile]*draft, due order.Time) (err error) {
+var errEndedAnew = errors.New("an order no longer has the end for which an earlier day has kept its line")
+
+// fillDrafts gives errEndedAnew once it has edited the index, so that the next pass compares those days first.
+func (a *archiver) fillDrafts(fields *bufio.Reader, index index, drafts map[dayFile]*draft, due order.Time) (err error) {
+	keepers := maps.Clone(index)
+	maps.DeleteFunc(keepers, func(file dayFile, w written) bool { return len(w.Found) == 0 || drafts[file] != nil })
+	var outdated error
 	for row, line := []byte(nil), []byte(nil); ; {
 		if row, err = readField(fields, row); errors.Is(err, io.EOF) {
-			return nil
+			return outdated
 		} else if err != nil {
 			return err
 		}
@@ -232,6 +204,9 @@ func (a *archiver) fillDrafts(fields *bufio.Reader, drafts map[dayFile]*draft, d
 		d := drafts[fileOf(o.EndedAt, o.IsCarrier())]
 		if d == nil {
 			return fmt.Errorf("it sent %q, which is of no day that it offered", o.Spec.Key)
+		}
+		if file := keepers.keeperOf(o.Spec.Key); file != "" && keepers[file].Found[o.Spec.Key] != ledger.EndOf(o).Found {
+			index[file], outdated = written{Size: keepers[file].Size}, errEndedAnew
 		}
 		line = append(a.render(line[:0], order.Redact(o).Order()), '\n')
 		if err := d.add(o, line, due); err != nil {

@@ -2,26 +2,24 @@ package backup
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/go-json-experiment/json"
 	"github.com/klauspost/compress/gzip"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
-
-// keysPerLookup bounds how long one request holds up a store's checkpoints.
-const keysPerLookup = 2000
 
 // draft is a day's file in the making: first the lines that the store has, and then those of the old file that stay.
 type draft struct {
@@ -32,6 +30,13 @@ type draft struct {
 	noted        *bufio.Writer
 	// sum is that of the lines' hashes, whatever their order.
 	sum uint64
+	// found are the adopted orders. Their lines are held back, since a lost history may have left better ones.
+	found map[string]foundLine
+}
+
+type foundLine struct {
+	trade ledger.Trade
+	line  []byte
 }
 
 // note is what a draft remembers of an order that the store has sent.
@@ -49,7 +54,7 @@ func hashOfKey(key string) keyHash {
 }
 
 func newDraft(file dayFile, scratch string) (d *draft, err error) {
-	d = &draft{file: file}
+	d = &draft{file: file, found: map[string]foundLine{}}
 	if d.lines, err = unnamedFile(scratch); err != nil {
 		return nil, err
 	}
@@ -75,6 +80,10 @@ func unnamedFile(dir string) (*os.File, error) {
 func (d *draft) discard() { _, _ = d.lines.Close(), d.notes.Close() } // Nothing more is read from them.
 
 func (d *draft) add(o *order.Order, line []byte, due order.Time) error {
+	if trade := ledger.EndOf(o).Found; trade != "" {
+		d.found[o.Spec.Key] = foundLine{trade, bytes.Clone(line)}
+		return nil
+	}
 	return errors.Join(d.write(line), binary.Write(d.noted, binary.BigEndian, note{hashOfKey(o.Spec.Key), ledger.ArchivedAs(o), isDue(o, due)}))
 }
 
@@ -103,22 +112,26 @@ func contentOf(file *os.File) (*io.SectionReader, error) {
 }
 
 // replace completes a draft from the file that is there, and writes it unless it has the same lines.
-func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *draft, was written) (now written, _ error) {
+func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *draft, index index) (now written, _ error) {
 	name := shelf.nameOf(d.file)
-	old := &oldLines{draft: d, ends: func(keys []string) (ends []order.Time, err error) {
+	was, there := index[d.file]
+	old := &oldLines{draft: d, ends: func(keys []string) (ends []ledger.End, err error) {
 		err = a.askOf(ctx, from, request{Ends: keys}, func(said answer, _ io.Reader) error { ends = said.Ends; return nil })
 		return ends, err
 	}}
-	if was.Size > 0 {
-		stream, err := shelf.Get(ctx, name)
-		if err != nil {
-			return now, err
-		}
-		if err := errors.Join(old.carryOver(stream), stream.Close()); err != nil {
+	if there {
+		if err := old.carryOver(shelf.lines(ctx, name)); err != nil {
 			return now, err
 		}
 	}
-	if now = (written{Size: was.Size, Lost: old.lost}); old.sum == d.sum {
+	for _, key := range slices.Sorted(maps.Keys(d.found)) {
+		if keeper := index.keeperOf(key); keeper == "" || keeper == d.file {
+			if err := d.write(d.found[key].line); err != nil {
+				return now, err
+			}
+		}
+	}
+	if now = (written{Size: was.Size, Lost: old.lost, Found: old.kept}); old.sum == d.sum {
 		return now, shelf.expectSize(ctx, name, was.Size)
 	}
 	closed := d.zipped.Close()
@@ -130,7 +143,11 @@ func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *dra
 	defer cancel()
 	now.Size = content.Size()
 	a.log.Debug("writing a day of the archive", "object", name, "bytes", now.Size)
-	return now, shelf.Put(ctx, name, content)
+	if err := shelf.Put(ctx, name, content); err != nil || a.settings().OrderRetention == 0 {
+		return now, err
+	}
+	_, err = shelf.countLines(ctx, name) // It may be about to become the only copy.
+	return now, err
 }
 
 // expectSize takes zero for an object that is not there.
@@ -142,70 +159,5 @@ func (s Shelf) expectSize(ctx context.Context, name string, want int64) error {
 	if err == nil && size != want {
 		return errors.New("another process has just changed it")
 	}
-	return err
-}
-
-// oldLines decides which lines of a file stay.
-type oldLines struct {
-	*draft
-	ends func(keys []string) ([]order.Time, error)
-	// keys and waiting are lines that the store did not send, and has yet to be asked about.
-	keys    []string
-	waiting [][]byte
-	sum     uint64
-	lost    int
-}
-
-func (old *oldLines) carryOver(file io.Reader) error {
-	notes, err := old.readNotes()
-	if err != nil {
-		return err
-	}
-	has := make(map[keyHash]struct{}, len(notes))
-	for _, n := range notes {
-		has[n.Key] = struct{}{}
-	}
-	unzipped, err := gzip.NewReader(file)
-	for lines := bufio.NewReader(unzipped); err == nil; {
-		var line []byte
-		var shown struct {
-			Key string `json:"key"`
-		}
-		if line, err = lines.ReadBytes('\n'); len(line) == 0 && errors.Is(err, io.EOF) {
-			return old.settle()
-		} else if err = cmp.Or(err, json.Unmarshal(line, &shown)); err != nil {
-			break
-		}
-		old.sum += xxhash.Sum64(line)
-		if _, replaced := has[hashOfKey(shown.Key)]; !replaced {
-			has[hashOfKey(shown.Key)] = struct{}{}
-			old.keys, old.waiting = append(old.keys, shown.Key), append(old.waiting, line)
-		}
-		if len(old.keys) == keysPerLookup {
-			if err := old.settle(); err != nil {
-				return err
-			}
-		}
-	}
-	return fmt.Errorf("it cannot be read, and may hold lines that no store has; if it is damaged, put it back or move it away: %w", err)
-}
-
-func (old *oldLines) settle() error {
-	if len(old.keys) == 0 {
-		return nil
-	}
-	ends, err := old.ends(old.keys)
-	if err == nil && len(ends) != len(old.keys) {
-		err = errors.New("the store did not say when its keys ended")
-	}
-	for i := 0; err == nil && i < len(ends); i++ {
-		if ends[i] == 0 {
-			old.lost++
-		}
-		if ends[i] == 0 || fileOf(ends[i], false).day() == old.file.day() {
-			err = old.write(old.waiting[i])
-		}
-	}
-	old.keys, old.waiting = nil, nil
 	return err
 }

@@ -80,12 +80,12 @@ func offerDays(view ledger.Disk, r *dayRequest, generation uint64, pace func(byt
 	}
 	changed := slices.DeleteFunc(slices.Collect(maps.Keys(digests)), func(f dayFile) bool { return digests[f] == r.Digests[f] })
 	offer := &dayOffer{Digests: map[dayFile]uint64{}, More: len(changed) > filesPerPass, Shrunk: ledger.ShrunkIn(view) > 0}
-	if offer.More { // One of these could pass a day that must be written first.
-		due, r.Again = nil, nil
-	}
-	for _, files := range [][]dayFile{changed, r.Again, slices.Collect(maps.Keys(due))} {
-		for _, file := range oldestFirst(files)[:min(len(files), filesPerPass)] {
-			offer.Digests[file] = digests[file]
+	waits := func(f dayFile) bool { return offer.More && f.day() >= changed[filesPerPass].day() }
+	for _, files := range [][]dayFile{oldestFirst(changed), r.Again, oldestFirst(slices.Collect(maps.Keys(due)))[:min(len(due), filesPerPass)]} {
+		for _, file := range files {
+			if !waits(file) {
+				offer.Digests[file] = digests[file]
+			}
 		}
 	}
 	return offer, nil

@@ -3,8 +3,10 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,8 +18,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
@@ -86,8 +91,11 @@ func (b *books) ask(_ context.Context, _ string, r request, use func(answer, io.
 // pass is that of a new process.
 func (b *books) pass(target Target) (more bool, _ error) {
 	a := &archiver{writer: &writer{stores: b, scratch: b.TempDir(), log: slog.New(slog.DiscardHandler)}, render: func(to []byte, o *order.Order) []byte {
-		return fmt.Appendf(to, `{"key":%q,"whole":%t}`, o.Spec.Key, o.Spec.Trigger != nil)
+		in := cmp.Or(o.Inclusion, new(order.Inclusion))
+		return fmt.Appendf(to, `{"key":%q,"whole":%t,"state":%q,"tx_hash":%q,"block_hash":%q,"adopted_by":%q}`,
+			o.Spec.Key, o.Spec.Trigger != nil, o.State, in.Hash, in.Block.Hash, cmp.Or(o.Adoption, new(order.Adoption)).By)
 	}}
+	a.settings = func() config.Backup { return config.Backup{OrderRetention: time.Duration(b.due)} }
 	a.survey.ranked = []polled{{Standing: Standing{Generation: b.generation, Leading: true}}}
 	return a.pass(b.Context(), ShelfOf(target, "test", 0), polled{Standing: Standing{Generation: b.generation}}, b.due)
 }
@@ -184,7 +192,7 @@ func TestADayThatCannotBeReadIsNotWrittenOver(t *testing.T) {
 	b.end(1, "a")
 	b.expectArchive(map[string]int{"a": 1})
 	name := "cluster-test/shard-0/orders/2027-01-01.jsonl.gz"
-	for _, size := range []int{len(b.target.objects[name].content) - 1, 3} {
+	for _, size := range []int{len(b.target.objects[name].content) - 1, 3, 0} {
 		cut := b.target.objects[name].content[:size]
 		b.target.objects[name] = kept{content: cut}
 		_, err := b.pass(b.target)
@@ -234,5 +242,95 @@ func TestNothingIsWrittenOrShrunkWhereTheArchiveOfShrunkOrdersIsNot(t *testing.T
 	b.due, b.target = b.now(), newMemory()
 	if _, err := b.pass(b.target); !errors.Is(err, errNoIndex) || len(b.target.objects) > 0 || ledger.ShrunkIn(b.disk) != 1 {
 		t.Errorf("it says %v", err)
+	}
+}
+
+// mine rewrites a key's row, as if it had ended today by a transaction of its own, or a recovery had found one.
+func (b *books) mine(key string, tx byte, found bool) {
+	b.end(b.today, key)
+	o := *b.ledger.Order(key)
+	o.State, o.EndedAt, o.Inclusion = order.Confirmed, b.now(), &order.Inclusion{Outcome: order.CallSucceeded, Hash: common.Hash{tx}}
+	if found {
+		o.Adoption = &order.Adoption{By: "the recovery"}
+	}
+	b.disk.Set(binary.BigEndian.AppendUint64([]byte("o"), uint64(o.ID)), must.Get(o.MarshalMsg(nil)))
+}
+
+func (b *books) adoptedLines() (count int) {
+	shelf := ShelfOf(b.target, "test", 0)
+	for file := range must.Get(readArchive(b.Context(), shelf)).index {
+		for l := range shelf.lines(b.Context(), shelf.nameOf(file)) {
+			count += min(len(l.AdoptedBy), 1)
+		}
+	}
+	return count
+}
+
+// Bug 709.
+func TestATradeThatARecoveryFindsKeepsItsLineAndItsDay(t *testing.T) {
+	for calls, reached := 0, true; reached; calls++ {
+		b := newBooks(t)
+		b.end(1, "kept")
+		kept := b.disk.Clone()
+		b.mine("yesterday", 1, false)
+		b.mine("other", 2, false)
+		b.today = 2
+		b.mine("today", 3, false)
+		want := map[string]int{"kept": 1, "yesterday": 1, "other": 1, "today": 2}
+		b.expectArchive(want)
+		b.restore(kept)
+		b.expectArchive(want)
+		b.mine("yesterday", 1, true)
+		b.mine("other", 4, true)
+		b.mine("today", 3, true)
+		target := &interrupted{Target: b.target, calls: calls, before: func() error { return syscall.ENOSPC }}
+		_, _ = b.pass(target)
+		reached, want["other"] = target.calls < 0, 2
+		b.days()
+		b.expectArchive(want)
+		b.end(2, "more")
+		want["more"] = 2
+		if b.expectArchive(want); b.adoptedLines() != 1 {
+			t.Fatalf("%d lines are the recovery's", b.adoptedLines())
+		}
+		b.mine("yesterday", 5, true) // A reorg corrects it.
+		want["yesterday"] = 2
+		b.expectArchive(want)
+	}
+}
+
+// Bug 708.
+func TestAFlippedBitIsNamedAndNoOrderShrinksOnIt(t *testing.T) {
+	b := newBooks(t)
+	b.end(1, "a")
+	b.end(3, "b")
+	b.expectArchive(map[string]int{"a": 1, "b": 3})
+	name := "cluster-test/shard-0/orders/2027-01-01.jsonl.gz"
+	content := b.target.objects[name].content
+	content[len(content)-6]++
+	b.due = b.now()
+	_, passed := b.pass(b.target)
+	_, _, verified := VerifyArchive(t.Context(), ShelfOf(b.target, "test", 0))
+	expectText(t, passed, name)
+	if expectText(t, verified, name); ledger.ShrunkIn(b.disk) > 0 {
+		t.Error("its order has shrunk")
+	}
+}
+
+// Bug 710.
+func TestALostLineGoesBeforeItsNewOneComesHoweverManyDaysWait(t *testing.T) {
+	b := newBooks(t)
+	b.end(1, "kept")
+	kept := b.disk.Clone()
+	b.end(1, "lost")
+	b.expectArchive(map[string]int{"kept": 1, "lost": 1})
+	b.restore(kept)
+	b.expectArchive(map[string]int{"kept": 1, "lost": 1})
+	b.end(2, "lost")
+	for day := range filesPerPass {
+		b.end(3+day, fmt.Sprint(day))
+	}
+	if more := must.Get(b.pass(b.target)); !more || b.days()["lost"] != 2 {
+		t.Errorf("it has %v", b.days())
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
@@ -70,9 +69,9 @@ type answer struct {
 	Base, Sum uint64
 	// InParts means that parts follow, and no tar file.
 	InParts bool
-	// Archives means that a dayOffer follows. Ends has a time for each of the request's, or zero.
+	// Archives means that a dayOffer follows. Ends has one for each of the request's.
 	Archives bool
-	Ends     []order.Time `json:",omitempty"`
+	Ends     []ledger.End `json:",omitempty"`
 	// Shrunk is how many of the request's have.
 	Shrunk  int `json:",omitempty"`
 	Problem string

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
-	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
@@ -38,7 +37,7 @@ type Store interface {
 	Verify(dir string) error
 	View(dir string, use func(ledger.Disk) error) error
 	// Ends is ledger.EndsOf, for the state on disk. It returns nil if that has failed.
-	Ends(keys []string) []order.Time
+	Ends(keys []string) []ledger.End
 	// Shrink takes its time, and returns how many orders have shrunk.
 	Shrink(ctx context.Context, orders []ledger.Archived) (int, error)
 }

@@ -26,12 +26,33 @@ func AllEnded(view Disk) iter.Seq[Ended] {
 	}
 }
 
-// EndsOf returns when each key ended, or zero if it is open or unknown.
-func EndsOf(view Disk, keys []string) []order.Time {
-	ends := make([]order.Time, len(keys))
+// End is zero for a key that is open or unknown.
+type End struct {
+	At order.Time
+	// Found, unless empty, is the Trade of an adopted order.
+	Found Trade `json:",omitempty"`
+}
+
+// Trade names a state, with the transaction and the block that gave it.
+type Trade string
+
+// TradeOf takes them as the API writes them.
+func TradeOf(state, tx, block string) Trade { return Trade(state + " " + tx + " " + block) }
+
+// EndOf returns an order's.
+func EndOf(o *order.Order) End {
+	if o.Adoption == nil || o.Inclusion == nil {
+		return End{At: o.EndedAt}
+	}
+	return End{o.EndedAt, TradeOf(o.State.String(), o.Inclusion.Hash.Hex(), o.Inclusion.Block.Hash.Hex())}
+}
+
+// EndsOf returns each key's.
+func EndsOf(view Disk, keys []string) []End {
+	ends := make([]End, len(keys))
 	for i, key := range keys {
 		if id := readID(view, key); id != 0 {
-			ends[i] = readOrders(view, []order.ID{id})[0].EndedAt
+			ends[i] = EndOf(readOrders(view, []order.ID{id})[0])
 		}
 	}
 	return ends
