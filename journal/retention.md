@@ -31,7 +31,10 @@ The layout for version 8 planned a watermark: an event's number up to which the 
 So the backup names each order with a sum of the version that it wrote, once it has written or read back that day's file. The ledger shrinks it only if that sum is still right.
 That costs the log about 15 bytes an order, and makes a stale store, a restore or a second backup harmless. The age is the leader's own setting, so the backup's certificate alone deletes nothing.
 
-An entry has 128 orders, and the next follows 20 ms after it is applied.
+## The pace
+
+At first an entry had 128 orders, and the next followed 20 ms later. That cost each store about 40 µs an order. With a whole cluster on four cores at 1,000 orders a second, the p99 wait went from 138 to 380 ms, in one run.
+A day's orders need only 23 a second. So the pause now grows with the events of live orders, down to 250 orders a second.
 
 ## What may still touch an old order
 

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -11,15 +13,17 @@ import (
 )
 
 const (
-	// shrunkPerEntry and shrinkPause keep the ledger's lock free for live orders. They allow about 5,000 a second.
-	shrunkPerEntry = 128
-	shrinkPause    = 20 * time.Millisecond
+	// An entry has shrunkPerEntry orders. The pause after it grows with the events of live orders since the one before, which
+	// gives about 5,000 a second on a quiet shard, and 250 on a busy one.
+	shrunkPerEntry                                = 64
+	minShrinkPause, pausePerEvent, maxShrinkPause = 10 * time.Millisecond, time.Millisecond, 250 * time.Millisecond
 	// shrinkPatience ends the wait for an entry that a deposed leader will never hear of.
 	shrinkPatience = 10 * time.Second
 )
 
 // Shrink goes by this store's own order_retention, so the backup's word alone deletes nothing.
 func (s *store) Shrink(ctx context.Context, orders []ledger.Archived) (count int, _ error) {
+	var lastEvent, events uint64
 	for some := range slices.Chunk(orders, shrunkPerEntry) {
 		op, done, proposed := &ledger.Shrink{Keep: s.node.Current().Backup.OrderRetention, Orders: some}, make(chan int, 1), false
 		if op.Keep == 0 {
@@ -27,7 +31,7 @@ func (s *store) Shrink(ctx context.Context, orders []ledger.Archived) (count int
 		}
 		s.lead(func(dispatch.Clock) {
 			s.leader.Shrink(op, func(shrunk int) { done <- shrunk })
-			proposed = true
+			proposed, lastEvent, events = true, s.ledger.LastEvent(), s.ledger.LastEvent()-cmp.Or(lastEvent, s.ledger.LastEvent())
 		})
 		if !proposed {
 			return count, errors.New("it no longer leads")
@@ -35,7 +39,7 @@ func (s *store) Shrink(ctx context.Context, orders []ledger.Archived) (count int
 		select {
 		case shrunk := <-done:
 			count += shrunk
-			time.Sleep(shrinkPause)
+			time.Sleep(min(minShrinkPause+time.Duration(min(events, math.MaxInt32))*pausePerEvent, maxShrinkPause))
 		case <-time.After(shrinkPatience):
 			return count, errors.New("it has committed nothing")
 		case <-ctx.Done():

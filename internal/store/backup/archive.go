@@ -90,6 +90,7 @@ func oldestFirst(files []dayFile) []dayFile {
 
 // pass brings some files up to a store's state, and has their orders shrink that ended before due. It reports whether other files wait.
 func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order.Time) (more bool, err error) {
+	until := time.Now().Add(shrinkingPerPass)
 	ctx, cancel := context.WithTimeout(ctx, passPatience)
 	defer cancel()
 	found, err := readArchive(ctx, shelf)
@@ -104,11 +105,12 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 		}
 	}()
 	offer, err := a.readDays(ctx, from, index, drafts, due)
-	if errors.Is(err, errEndedAnew) {
+	switch {
+	case errors.Is(err, errEndedAnew):
 		return true, shelf.writeIndex(ctx, index)
-	} else if err == nil && offer.Shrunk && !found.indexed { // As beneath a volume that is not mounted.
+	case err == nil && offer.Shrunk && !found.indexed: // As beneath a volume that is not mounted.
 		return false, fmt.Errorf("%w%s", errNoIndex, shelf.prefix+indexName)
-	} else if err != nil || len(drafts) == 0 {
+	case err != nil || len(drafts) == 0:
 		return false, err
 	}
 	var failure error
@@ -130,11 +132,13 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 	}
 	defer func(began time.Time) { a.shrinking = time.Since(began) }(time.Now())
 	for _, file := range files {
-		count, err := a.shrink(ctx, shelf, drafts[file], index[file].Size)
+		count, err := a.shrink(ctx, shelf, drafts[file], index[file].Size, until)
 		if count > 0 {
 			a.log.Info("orders have shrunk", "day", file, "orders", count)
 		}
-		if err != nil {
+		if errors.Is(err, errPassOver) {
+			return true, nil
+		} else if err != nil {
 			return false, fmt.Errorf("shrinking the orders of %s: %w", file, err)
 		}
 	}

@@ -5,13 +5,20 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
-// shrunkPerRequest is about a second's work.
-const shrunkPerRequest = 4096
+const (
+	// shrunkPerRequest is a second's work on a quiet shard.
+	shrunkPerRequest = 4096
+	// shrinkingPerPass lets the archive go on while a long past shrinks.
+	shrinkingPerPass = passPatience / 2
+)
+
+var errPassOver = errors.New("the pass has had its time")
 
 var errNoIndex = errors.New("orders have shrunk, and the archive that holds them is not here: mount it or copy it here, or to do without it, write {} to ")
 
@@ -19,7 +26,7 @@ var errNoIndex = errors.New("orders have shrunk, and the archive that holds them
 func isDue(o *order.Order, due order.Time) bool { return o.EndedAt < due && ledger.IsShrinkable(o) }
 
 // shrink has the leader shrink the orders of a file that has just been written, or read back and found whole.
-func (a *archiver) shrink(ctx context.Context, shelf Shelf, d *draft, size int64) (count int, _ error) {
+func (a *archiver) shrink(ctx context.Context, shelf Shelf, d *draft, size int64, until time.Time) (count int, _ error) {
 	notes, err := d.readNotes()
 	if err != nil {
 		return 0, err
@@ -31,6 +38,9 @@ func (a *archiver) shrink(ctx context.Context, shelf Shelf, d *draft, size int64
 		}
 	}
 	for some := range slices.Chunk(orders, shrunkPerRequest) {
+		if time.Now().After(until) {
+			return count, errPassOver
+		}
 		a.mu.Lock()
 		stores := a.survey.ranked
 		a.mu.Unlock()

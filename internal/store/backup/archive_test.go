@@ -259,7 +259,8 @@ func (b *books) mine(key string, tx byte, found bool) {
 func (b *books) adoptedLines() (count int) {
 	shelf := ShelfOf(b.target, "test", 0)
 	for file := range must.Get(readArchive(b.Context(), shelf)).index {
-		for l := range shelf.lines(b.Context(), shelf.nameOf(file)) {
+		for l, err := range shelf.lines(b.Context(), shelf.nameOf(file)) {
+			must.Do(b, err)
 			count += min(len(l.AdoptedBy), 1)
 		}
 	}
