@@ -1,6 +1,11 @@
 package endpoint
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
 
 func providers(t *testing.T) *rig {
 	r := newRig(t, &node{trip: 30 * ms}, &node{trip: 70 * ms}, &node{trip: 150 * ms})
@@ -60,5 +65,32 @@ func TestSendsLeaveAnEndpointThatHasJustRefusedCalls(t *testing.T) {
 	r.all[0].Budget.Took(Reply{Through: 1, Refused: 1, Sends: true}, r.now)
 	if to := r.send(1, 1, 2, false); to != 1 {
 		t.Errorf("they go to endpoint %d", to)
+	}
+}
+
+func TestACheckThatIsLeftToTwoTurnsToTheThirdOnceOneRefusesCalls(t *testing.T) {
+	r := providers(t)
+	r.nodes[1].stalls = 2
+	r.pending = append(r.pending, reply{r.now.Add(20 * ms), func() { r.all[1].Budget.Took(Reply{Through: 1, Refused: 1}, r.now) }})
+	if a, took := r.read(Check, slices.Repeat([]chain.Query{probe}, largeCheck)...); !a.Agreed || took > 200*ms {
+		t.Errorf("%+v took %s", a, took)
+	}
+}
+
+func TestAnEndpointThatAilsIsNotAwaitedToLowerWhatIsServed(t *testing.T) {
+	r := providers(t)
+	r.Review(r.now)
+	for ails, place := range map[bool]int{true: 0, false: 2} {
+		r.all[0].Budget.refused = r.now
+		b, head := r.Served(maxAge, r.now), r.head.Number
+		tries, _, _ := b.Step(r.now)
+		for _, try := range slices.DeleteFunc(tries, func(try *Try) bool { return try.Place == place }) {
+			b.Enter(try, head+uint64(try.Place%2))
+			b.End(try, Answered, r.now)
+		}
+		served, _ := b.Result(r.now)
+		if _, _, done := b.Step(r.now); done != ails || served.Block != head+1 {
+			t.Errorf("without endpoint %d it is done: %t, with %+v past %d", place, done, served, head)
+		}
 	}
 }

@@ -140,6 +140,9 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	if p.contested {
 		need, r.spared = needAgreed, nil
 	}
+	if r.subject == Queries && r.meetsRefusal() {
+		r.spared = nil
+	}
 	if r.noteOverdue(need, now) {
 		p = r.tally(now)
 	}
@@ -160,6 +163,15 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 		}
 	}
 	return r.starting, r.wake, done
+}
+
+// meetsRefusal reports whether an endpoint that the request was left to has since refused calls, and has yet to answer it.
+// A try does not end for that, but waits and goes again.
+func (r *Request) meetsRefusal() bool {
+	return len(r.spared) > 0 && slices.ContainsFunc(r.set.all, func(e *Endpoint) bool {
+		last, _ := r.asked(e, false)
+		return e.Budget.refused.After(r.began) && !slices.Contains(r.spared, e) && (last == nil || last.running)
+	})
 }
 
 // orphaned reports whether nobody has answered, and most endpoints have said that they have left the block behind on another branch.

@@ -195,7 +195,9 @@ func (p *Part) spare(now time.Time) {
 		return e.counts() && e.State(Queries, now) == Sound && hasBlock && !e.tooSlow(slowest) && e.Budget.Rest(now) == 0
 	})
 	if len(ready) >= 2 {
-		slices.SortStableFunc(ready, func(a, b *Endpoint) int { return richerFirst(a, b, now) })
+		slices.SortStableFunc(ready, func(a, b *Endpoint) int {
+			return cmp.Or(falseFirst(p.set.erratic(a), p.set.erratic(b)), richerFirst(a, b, now))
+		})
 		chosen := p.choose(ready, now)
 		p.leaveTo(chosen, min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3))
 	}

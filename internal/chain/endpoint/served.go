@@ -55,7 +55,12 @@ func (s *Set) servedBallot(maxAge time.Duration, now time.Time) *Ballot[uint64, 
 		served := chain.Served{Block: min(most, highest)}
 		all := awaited(now)
 		if len(all) != s.quorum() || len(all) < 2 {
-			return served, heard, progress{wanting: most > max(supposing(0), known)}
+			// Without an endpoint's say the answer is only higher, which costs another check at worst. One that ails may take longer than that.
+			isAwaited := func(e *Endpoint) bool {
+				return !s.ails(e, now) && !slices.ContainsFunc(votes, func(v vote[uint64]) bool { return v.by == e })
+			}
+			mayFall := most > max(supposing(0), known)
+			return served, heard, progress{wanting: mayFall && (len(votes) < 2 || slices.ContainsFunc(all, isAwaited))}
 		}
 		// With no endpoint to spare, one whose head is stale sets the quorum's. The check waits for all of these anyway.
 		votes = slices.DeleteFunc(slices.Clone(votes), func(v vote[uint64]) bool { return !slices.Contains(all, v.by) })

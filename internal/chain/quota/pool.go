@@ -51,7 +51,7 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 	joins := i < 0
 	if joins {
 		if p.roundAt.IsZero() { // A new leader goes on from the last one's limit.
-			p.estimate, p.roundAt = estimate{found: use.Learnt, best: use.Learnt, foundAt: now, lapse: lapse{neededAt: now}}, now
+			p.estimate, p.roundAt = estimate{found: use.Learnt / headroom, best: use.Learnt / headroom, foundAt: now, lapse: lapse{neededAt: now}}, now
 		}
 		i, p.members = len(p.members), append(p.members, &member{name: name, last: *use})
 	}
