@@ -24,11 +24,16 @@ const largeCarrier = 400 * largeCheck
 // thriftyBatch is the size past which a larger batch saves few calls.
 const thriftyBatch = 64
 
+// urgentBacklog is how many checks in a row must have had no room for more urgent orders, to show a backlog of those.
+const urgentBacklog = 3
+
 // intake is a signer's last check of new orders.
 type intake struct {
 	at time.Time
 	// full means that it took most of the room that there was, so more orders are likely to wait.
 	full bool
+	// fullUrgent counts the last checks in a row that did so with urgent orders. Those do not wait while credit is saved up.
+	fullUrgent int
 	// held means that it has had no room since. Its next check waits for polls until freshAt.
 	held    bool
 	freshAt time.Time
@@ -93,7 +98,7 @@ func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
 func (s *Set) CheckRoom(signer common.Address, now time.Time) int {
 	in := s.intakes[signer]
 	room := s.room(quota.Check, in.gatherings(signer, now), now)
-	if in.full && room > 0 {
+	if (in.full || in.fullUrgent >= urgentBacklog) && room > 0 {
 		room = max(room, s.worthwhile(signer))
 	}
 	if in.held && room > 0 {
@@ -170,7 +175,11 @@ func (s *Set) MostBlocks(behind uint64) int {
 
 // Reserve keeps some of the CheckRoom for a check that begins, and for its sends.
 func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Time) {
-	s.intakes[signer] = intake{at: now, full: count > s.room(quota.Check, 0, now)/4*3 && !urgent}
+	in := intake{at: now, full: count > s.room(quota.Check, 0, now)/4*3}
+	if in.full && urgent {
+		in.full, in.fullUrgent = false, s.intakes[signer].fullUrgent+1
+	}
+	s.intakes[signer] = in
 	for _, e := range s.all {
 		e.Budget.Promise(count, urgent, now)
 	}

@@ -202,3 +202,20 @@ func TestTheCreditOfAnEndpointThatLagsMakesNoRoomForChecks(t *testing.T) {
 		t.Errorf("there is room for %d, where one of the two that answer takes 10 calls a second", r.CheckRoom(common.Address{}, r.now))
 	}
 }
+
+func TestABacklogOfUrgentOrdersIsNotCheckedOneAtATime(t *testing.T) {
+	signer := common.Address{19: 255}
+	r := backlogged(t, signer)
+	share := wire.Share{Limit: 4000}
+	share.Rates[quota.Urgent] = 1
+	for checks := 1; checks <= urgentBacklog; checks++ {
+		for _, e := range r.all {
+			e.Budget.Shared(share, r.now)
+		}
+		r.Reserve(signer, 1, true, r.now)
+		r.pass(500 * ms)
+		if room := r.CheckRoom(signer, r.now); room == 0 || (room > 1) != (checks == urgentBacklog) {
+			t.Errorf("after %d checks it has room for %d", checks, room)
+		}
+	}
+}
