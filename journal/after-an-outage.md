@@ -21,7 +21,18 @@ A guarded stop that passes brings no fellows. They would be its market's oldest 
 
 **Figures.** In the simulation, 1,000 orders wait out a minute's outage behind quotas. A stop that then fires was signed after 744 of them, and now within the first quarter that the test allows.
 
-**Cost.** A backlog can take twice as long, beside as many stops. A passing stop's `ahead` and time to wait are still those of its ordinary place, and so too long.
+On real processes, Base's endpoints were down for a minute while 3,700 orders came, a fifth of them urgent. 200 stops fired as that ended. One run each, on a busy machine:
+
+| | The last stop lands, s | Urgent orders that came afterwards, p99, s |
+|---|---|---|
+| Before | 45.9 | 16.9 |
+| Stops pass | 22.8 | 15.4 |
+| And urgent orders are checked in batches | 18.1 | 12.2 |
+
+Stops still wait for the urgent backlog, which took far too long. A lane never saved up credit after an urgent check, so each bit of it left in a check of one order, with a head and a canary of its own.
+After three such checks in a row, a lane now takes a whole batch on debt. I first blamed the splitting of late batches, and the log showed otherwise. Of the 12 s that are left, about six go on the first overshoot of the quotas and on following.
+
+**Cost.** A backlog can take twice as long, beside as many stops. The backlog's own `ahead` leaves those out.
 
 ## Urgent orders (bug 416)
 

@@ -64,6 +64,9 @@ The second row meets the target, and only moves the refusals past the time that 
 
 **What it costs.** A limit may have gone since, as after a provider's brown-out during a backlog. For ten minutes a burst of normal orders then needs up to 15 s to double it, where it needed about one. If urgent orders wait, it doubles at once as before, and meets those refusals. A first burst with no stated quota is no better than it was, so `init` and `doctor` ask for one.
 
+**Measured again,** after the changes for [faults at the peak](faults-at-the-peak.md), in one run each on Base. With the quotas stated, `R1` had 0.2% refused at first, and `R2` none. With none stated, `R2` had none.
+Two plain bursts of 800, a minute apart, had 88% and none. In the simulation, 12 seeds had none in either case.
+
 ## The model's rig changed
 
 In the package's own model, a lane said that it was held back whenever it checked no order, even with room and nothing to do. So no limit could ever lapse there. It now says so only when it has no room, as the real endpoints do. No test's limit changed.

@@ -9,6 +9,8 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
@@ -195,5 +197,22 @@ func TestALeaderThatIsCutFromItsSignersHandsOver(t *testing.T) {
 		if heir, _ := s.Heir(wire.NoHandicap, s.now); heir != c.want {
 			t.Errorf("%s: the heir is %q, want %q", c.name, heir, c.want)
 		}
+	}
+}
+
+func TestANewLeaderWaitsLessForAChainsLastFollowerThanForALanesHolder(t *testing.T) {
+	const step = 20 * time.Millisecond
+	s, other := &shard{now: dispatch.Clock{Monotonic: time.Second, Wall: 1}}, &peer{}
+	s.restart(t)
+	profile, _, _ := chain.DefaultProfile(lane.ChainID)
+	cfg := dispatch.Config{Shards: 1, Lanes: []order.LaneID{lane}, Chains: map[uint64]chain.Profile{lane.ChainID: profile}, Tuning: config.DefaultTuning()}
+	s.Leader, s.executor = dispatch.New(cfg, s.ledger, s, 2, s.now), other
+	s.Connect(other, pki.Identity{Name: "other", Role: pki.Executor})
+	s.Receive(other, &wire.Message{Heartbeat: &wire.Heartbeat{Chains: []uint64{lane.ChainID}, CanSign: true}}, s.now)
+	for range cfg.Tuning.Lease / 4 / step {
+		s.pass(t, step)
+	}
+	if follower, holder := s.ledger.Chain(lane.ChainID).Follower, s.ledger.Lanes()[0].Holder; follower != "other" || holder != "executor" {
+		t.Errorf("%q follows, and %q holds the lane", follower, holder)
 	}
 }

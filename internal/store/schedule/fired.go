@@ -34,7 +34,7 @@ func (l *line) next() *Ticket {
 	}
 	for first, ok := l.stops.Min(); ok; first, ok = l.stops.Min() {
 		switch stop := first.tag.first; {
-		case stop.due < stop.chain.failing.mending.resumedAt-justFired:
+		case stop.firedInOutage():
 			l.unlistStop(first.tag)
 		case stop.due-front.due >= justFired:
 			return stop
@@ -43,6 +43,16 @@ func (l *line) next() *Ticket {
 		}
 	}
 	return front
+}
+
+func (t *Ticket) firedInOutage() bool { return t.due < t.chain.failing.mending.resumedAt-justFired }
+
+// aheadOfStop returns how many tickets go before the first of a tag if it passes, and otherwise all that are ready.
+func (l *line) aheadOfStop(t *Ticket) int {
+	if !t.tag.listed || t.firedInOutage() || t.due-l.front().due < justFired {
+		return l.ready
+	}
+	return 2*rankIn(l.stops, t.tag.place()) + 1
 }
 
 // took counts the orders that a batch has got by one turn, which a stop may have had by passing.

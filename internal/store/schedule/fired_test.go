@@ -87,3 +87,13 @@ func TestAStopThatHasJustFiredPassesThoseThatFiredDuringTheOutage(t *testing.T) 
 		t.Errorf("it is not among the first %d", len(signed))
 	}
 }
+
+func TestAStopThatWillPassIsNotSaidToStandBehindTheBacklog(t *testing.T) {
+	r := newRig(1)
+	r.burst(1000, order.Spec{})
+	r.pass(time.Hour)
+	first, second := r.submit(order.Spec{Key: "first", Trigger: &order.Condition{}}), r.submit(order.Spec{Key: "second", Trigger: &order.Condition{}})
+	if a, b := r.Place(first).Ahead, r.Place(second).Ahead; a != 1 || b != 3 {
+		t.Errorf("they have %d and %d ahead", a, b)
+	}
+}

@@ -204,7 +204,7 @@ func (l *line) serve(t *Ticket, now time.Duration) {
 // otherwise assumes that the other tags with several orders have as many as this one needs turns.
 func (l *line) ahead(t *Ticket) int {
 	if t == t.tag.first {
-		return rankIn(l.turns, t.tag.place())
+		return min(rankIn(l.turns, t.tag.place()), l.aheadOfStop(t))
 	}
 	own := 1 + rankIn(t.tag.rest, t)
 	others := l.turns.Len() - 1 + own*(l.several-1)
