@@ -54,8 +54,9 @@ func stagger(signer common.Address) float64 { return 0.5 + float64(signer[len(si
 // worthwhile returns how many orders a signer checks at once in a backlog, in debt if need be. A check takes some calls whatever
 // it holds, and one executor of many could save up only for a few orders.
 func (s *Set) worthwhile(signer common.Address) int {
-	orders := float64(thriftyBatch)
-	for _, e := range s.all.those((*Endpoint).counts) {
+	orders, counting := float64(thriftyBatch), s.all.those((*Endpoint).counts)
+	slices.SortFunc(counting, func(a, b *Endpoint) int { return cmp.Compare(b.Budget.BurstCalls(), a.Budget.BurstCalls()) })
+	for _, e := range counting[:min(max(s.quorum(), 2), len(counting))] { // A check is left to two, so a third's brown-out need not shrink it.
 		orders = min(orders, e.Budget.BurstCalls()/s.orderCalls())
 	}
 	return int(orders * stagger(signer))

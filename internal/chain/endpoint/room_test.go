@@ -182,6 +182,10 @@ func TestAnExecutorWithASmallShareStillChecksABacklogInLargeBatches(t *testing.T
 	if each := r.OrderTime(); each != 3*time.Second/(3*4000) {
 		t.Errorf("two simulations and a send take %s of the quotas", each)
 	}
+	share.Limit = 10
+	if r.all[0].Budget.Shared(share, r.now); r.CheckRoom(signer, r.now) < thriftyBatch/2 {
+		t.Errorf("beside one endpoint's brown-out it has room for %d", r.CheckRoom(signer, r.now))
+	}
 }
 
 func TestALargeCheckAsksTheThirdEndpointAsSoonAsTwoDisagree(t *testing.T) {
