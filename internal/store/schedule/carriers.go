@@ -125,8 +125,21 @@ func (f *filling) beginCarriers(first *Ticket) {
 		f.carrierGas *= mixedSizes[c.carrying.mixed%len(mixedSizes)]
 		c.carrying.mixed++
 	}
-	carriers := min(max(math.Floor(min(f.gasLimit, c.gasWindow.most()/gasWindowParts)/largest), 1), float64(f.limit))
+	inWindow := max(math.Floor(c.gasWindow.most()/gasWindowParts/largest), f.laneShare(first))
+	carriers := min(max(min(math.Floor(f.gasLimit/largest), inWindow), 1), float64(f.limit))
 	f.limit, f.gasLimit = c.room(f.usage.working), carriers*f.carrierGas
+}
+
+// laneShare returns how many carriers of orders like the first each lane must take, for all together to fill the gas window.
+// That grows only while it is full, so a few lanes would otherwise keep to one carrier each. See journal/where-the-time-goes.md.
+func (f *filling) laneShare(first *Ticket) float64 {
+	c := f.lane.chain
+	lanes := f.usage.working
+	if c.reserved != nil {
+		lanes--
+	}
+	each := f.carrierGas / c.expected(first) * (&batch{tickets: []*Ticket{first}}).simulatedGas()
+	return math.Ceil(c.gasWindow.most() / float64(max(lanes, 1)) / each)
 }
 
 // expected is the gas that an unsigned order will likely use.

@@ -239,3 +239,17 @@ func TestNoOrderPassesAMoreUrgentOneOfTheOtherRoute(t *testing.T) {
 		t.Fatalf("while one waited for company, it signed %v", keys)
 	}
 }
+
+// Bug 664.
+func TestAFewLanesFillTheGasWindow(t *testing.T) {
+	for _, lanes := range []int{1, 2, 4} {
+		r := newGuardedRig(lanes)
+		r.queue.market.GasLimit = 0 // No block holds them back.
+		r.queue.gasWindow.size, r.queue.gasWindow.timedAt = 3*firstGasWindow, r.clock.Monotonic
+		r.flood("stops", 5000, guarded)
+		r.HandOut(r.queue, r.clock)
+		if w := &r.queue.gasWindow; w.out < 0.9*w.most() || w.out > 1.5*w.most() {
+			t.Errorf("%d lanes have taken %.0f of a window of %.0f", lanes, w.out, w.most())
+		}
+	}
+}
