@@ -27,6 +27,8 @@ type Breakdown struct {
 	Checks     float64 `json:"checks"`
 	LastChecks float64 `json:"last_checks"`
 	LastMoved  float64 `json:"last_moved"`
+	// Batch is the mean number of orders that a lane was handed at once.
+	Batch float64 `json:"batch"`
 	// Verdicts counts why checks did not pass their orders.
 	Verdicts map[string]int `json:"verdicts"`
 	// ClockError is the most by which a node's times may be off.
@@ -153,6 +155,7 @@ func (b *Breakdown) addPhases(p *paths, passages []passage, zero int64) {
 			lastChecks, moved = lastChecks+o.checks, moved+min(o.slots-1, 1)
 		}
 	}
+	b.Batch = ratio(checks, len(p.rounds))
 	b.Checks, b.LastChecks, b.LastMoved = ratio(checks, len(passages)), ratio(lastChecks, len(passages)-last), ratio(moved, len(passages)-last)
 }
 
@@ -217,7 +220,8 @@ func (b *Breakdown) String() string {
 		row("| %s | %.1f | %.1f | %.1f | %.1f | %.1f |", n.Of, 100*n.User, 100*n.System, 100*n.Disk, 100*n.Lock, 100*n.Busiest)
 	}
 	row("\nThe lanes' time: %s.\nThe blocks' gas: %s.", largestFirst(b.Lanes, "%.1f%%", 100), largestFirst(b.Blocks, "%.1f%%", 100))
-	row("%d orders had %.2f checks each, and the last tenth %.2f. Of those, %.1f%% got several slots.", b.Traced, b.Checks, b.LastChecks, 100*b.LastMoved)
+	row("%d orders had %.2f checks each, in batches of %.0f. The last tenth had %.2f, and %.1f%% of them got several slots.",
+		b.Traced, b.Checks, b.Batch, b.LastChecks, 100*b.LastMoved)
 	if len(b.Verdicts) > 0 {
 		row("Verdicts: %s.", largestFirst(b.Verdicts, "%.0f", 1))
 	}

@@ -51,7 +51,7 @@ type Config struct {
 	Venue, Troubled bool
 	// Enforced has the venue enforce each trade's precondition on its health, and declares that.
 	Enforced bool
-	// Burnt gives such a trade to the perps contract instead, which burns about the gas that it takes on the venue in a batch.
+	// Burnt leaves such a trade and its conditions with the perps contract, which burns about the gas that it takes on the venue in a batch.
 	Burnt bool
 	// Churned makes some of its Near stops Contested, Withdrawn or Revised.
 	Churned bool

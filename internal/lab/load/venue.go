@@ -45,13 +45,14 @@ const burntGas = 145_000
 
 // onVenue moves a trade to the venue. Its preconditions read the price and the position's health, as a liquidation's would.
 func (t *ticket) onVenue(order *client.Request) {
-	order.To = perps.VenueAddress
-	least := t.between(0.3, 0.5)
-	if order.Preconditions[1] = t.health(client.Gte, least); t.config.Enforced {
+	switch least := t.between(0.3, 0.5); {
+	case t.config.Burnt:
+		order.Data = perps.Heavy(order.Data, burntGas)
+	case t.config.Enforced:
+		order.To, order.Preconditions[1] = perps.VenueAddress, t.health(client.Gte, least)
 		order.Data, order.Preconditions[1].Enforced = perps.IfHealthy(order.Data, int64(least)), true
-	}
-	if t.config.Burnt {
-		order.To, order.Data = perps.Address, perps.Heavy(order.Data, burntGas)
+	default:
+		order.To, order.Preconditions[1] = perps.VenueAddress, t.health(client.Gte, least)
 	}
 	switch t.kind {
 	case Taken, Closed:
