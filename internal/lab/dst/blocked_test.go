@@ -261,7 +261,7 @@ func TestAMoveFiresAllItsStopsAtOnceInEntriesOfBoundedSize(t *testing.T) {
 			firedAt[versions[1].DueAt]++
 		}
 		most := slices.Max(slices.Collect(maps.Values(firedAt)))
-		require(most <= 12_000, "one entry has fired %d stops", most)
+		require(most <= 2000, "one entry has fired %d stops", most)
 	})
 }
 
@@ -282,4 +282,27 @@ func TestAnElectionNeitherEndsNorBeginsTheAlarm(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Bug 665.
+func TestAnUrgentStopFiresAheadOfALargeMovesOthers(t *testing.T) {
+	pacedScenario(t, publicPool, 12*time.Second, func(w *world, c *modelChain) {
+		c.price = -1
+		w.await("a low price", func() bool { return c.head.market.price < 0 })
+		var stops []*order.Spec
+		for range 13 {
+			stops = append(stops, w.gappedStops(c, 1000)...)
+		}
+		w.run(time.Second)
+		urgent := w.newOrder(c, 0)
+		urgent.Trigger, urgent.Priority = priceIs(order.Gte, 0), order.Urgent
+		w.submit(urgent)
+		w.run(2 * time.Second)
+		c.price = 0
+		w.await("the move", func() bool { return c.head.market.price == 0 })
+		w.run(500 * time.Millisecond)
+		firedAt := func(stop *order.Spec) order.Time { return w.checker.record(stop.Key).versions[1].DueAt }
+		require(firedAt(stops[0]) < firedAt(stops[len(stops)-1]), "one entry has fired them all")
+		require(firedAt(urgent) <= firedAt(stops[0]), "the urgent stop has fired %s after the first", firedAt(urgent).Sub(firedAt(stops[0])))
+	})
 }

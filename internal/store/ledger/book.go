@@ -144,7 +144,7 @@ func (l *Ledger) Firing(chainID uint64, readings []wire.Reading) (firing []wire.
 }
 
 func (w *watch) firesAny(reading *wire.Reading) (found bool) {
-	w.passed(reading, func(order.ID) bool {
+	passed(w.orders, reading, func(order.ID) bool {
 		found = true
 		return false
 	})

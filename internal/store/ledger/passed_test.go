@@ -18,7 +18,7 @@ func TestAReadingVisitsNoStopThatIsReadInAnotherWay(t *testing.T) {
 	}
 	for updated, want := range map[bool]order.ID{false: 1, true: 2} {
 		var visited []order.ID
-		book.watches[trigger.Probe.Digest()].passed(&wire.Reading{Updated: updated}, func(id order.ID) bool {
+		passed(book.watches[trigger.Probe.Digest()].orders, &wire.Reading{Updated: updated}, func(id order.ID) bool {
 			visited = append(visited, id)
 			return true
 		})
@@ -33,7 +33,7 @@ func TestOpenBug356AReadingVisitsNoStopThatRestsAfterItsCheck(t *testing.T) {
 	var book triggers
 	trigger := &order.Condition{Op: order.Lte}
 	book.add(&order.Order{ID: 1, State: order.Waiting, Spec: &order.Spec{Trigger: trigger}, LastCheck: &order.LastCheck{RestUntil: order.Time(0).Add(maxRest)}})
-	book.watches[trigger.Probe.Digest()].passed(&wire.Reading{}, func(order.ID) bool {
+	passed(book.watches[trigger.Probe.Digest()].orders, &wire.Reading{}, func(order.ID) bool {
 		t.Error("it visits a stop that it cannot fire")
 		return true
 	})

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// firingsPerOp bounds a command's time, far below that for which a leader resigns. A leader proposes the readings again for the rest.
+	// firingsPerOp bounds a command's time, for which every signature waits. A leader proposes the readings again for the rest.
 	// Before version 8 the bound is firingsPerBlock.
-	firingsPerOp, firingsPerBlock = 6000, 25_000
+	firingsPerOp, firingsPerBlock = 1000, 25_000
 	// maxWatches and maxWatchBytes bound a chain's distinct trigger calls. They leave room for 100,000 beside what is kept in reserve.
 	maxWatches    = 120_000
 	maxWatchBytes = 24 << 20
@@ -57,6 +57,8 @@ type watch struct {
 	// users counts the unsigned orders with this probe, and orders holds those that rest.
 	users  int
 	orders *btree.BTreeG[threshold]
+	// urgent has the urgent ones again. It is nil until there is one.
+	urgent *btree.BTreeG[threshold]
 	// behindUpdate counts those of them that are read behind their source's update call.
 	behindUpdate int
 	// plain counts those of them that are not guarded.
@@ -70,6 +72,7 @@ type threshold struct {
 	early bool
 	// updated puts it where only a reading behind its source's update call looks.
 	updated bool
+	urgent  bool
 }
 
 func (a threshold) class() int {
@@ -149,8 +152,8 @@ func (t *triggers) remove(o *order.Order) {
 
 // rest puts an order among those that a reading can fire, or takes it out.
 func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
-	before, place := w.orders.Len(), threshold{o.Spec.Trigger, o.ID, o.Spec.MinBlock > t.armedTo, o.Spec.RestsBehindUpdate()}
-	keep(w.orders, place, rests)
+	before, place := w.orders.Len(), threshold{o.Spec.Trigger, o.ID, o.Spec.MinBlock > t.armedTo, o.Spec.RestsBehindUpdate(), o.Spec.Priority == order.Urgent}
+	w.keep(place, rests)
 	if place.early {
 		keep(t.early, earlyOrder{o.Spec.MinBlock, place, w}, rests)
 	}
@@ -163,13 +166,23 @@ func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
 	t.changed(w)
 }
 
+func (w *watch) keep(place threshold, kept bool) {
+	if keep(w.orders, place, kept); !place.urgent {
+		return
+	}
+	if w.urgent == nil {
+		w.urgent = NewTree(threshold.before)
+	}
+	keep(w.urgent, place, kept)
+}
+
 // NewTree returns an ordered set for use by one goroutine.
 func NewTree[T any](before func(a, b T) bool) *btree.BTreeG[T] {
 	return btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})
 }
 
-// passed visits the orders whose trigger a reading shows to be true, until visit returns false.
-func (w *watch) passed(reading *wire.Reading, visit func(order.ID) bool) {
+// passed visits those of a watch's orders whose trigger a reading shows to be true, until visit returns false.
+func passed(orders *btree.BTreeG[threshold], reading *wire.Reading, visit func(order.ID) bool) {
 	word := &reading.Value
 	for op := order.Eq; op <= order.Gte; op++ {
 		for _, signed := range []bool{false, true} {
@@ -180,7 +193,7 @@ func (w *watch) passed(reading *wire.Reading, visit func(order.ID) bool) {
 			} else if signed {
 				from.Value.Lsh(uint256.NewInt(1), 255)
 			}
-			w.orders.Ascend(from, func(t threshold) bool {
+			orders.Ascend(from, func(t threshold) bool {
 				if t.class() != from.class() {
 					return false
 				}
@@ -193,13 +206,18 @@ func (w *watch) passed(reading *wire.Reading, visit func(order.ID) bool) {
 	}
 }
 
-// fire queues the orders whose triggers are true at a block, for checks at another or later.
+// fire queues the orders whose triggers are true at a block, for checks at another or later. From version 8 the urgent ones come first.
 func (l *Ledger) fire(c *chain, readings []wire.Reading, at, block uint64) {
 	c.triggers.arm(block)
-	most := firingsPerOp
-	if l.version < BlocksFrom {
-		most = firingsPerBlock
+	left := firingsPerBlock
+	if l.version >= BlocksFrom {
+		left = firingsPerOp - l.fireAmong(func(w *watch) *btree.BTreeG[threshold] { return w.urgent }, firingsPerOp, c, readings, at, block)
 	}
+	c.triggers.overflowed = l.fireAmong(func(w *watch) *btree.BTreeG[threshold] { return w.orders }, left, c, readings, at, block) == left
+}
+
+// fireAmong fires at most so many of some orders of each watch, and returns how many.
+func (l *Ledger) fireAmong(orders func(*watch) *btree.BTreeG[threshold], most int, c *chain, readings []wire.Reading, at, block uint64) int {
 	type firing struct {
 		order   *order.Order
 		reading *wire.Reading
@@ -207,10 +225,10 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, at, block uint64) {
 	var fired []firing
 	for i := range readings {
 		w := c.triggers.watches[readings[i].Probe]
-		if w == nil {
+		if w == nil || orders(w) == nil {
 			continue
 		}
-		w.passed(&readings[i], func(id order.ID) bool {
+		passed(orders(w), &readings[i], func(id order.ID) bool {
 			o := l.order(id)
 			if len(fired) < most && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) {
 				fired = append(fired, firing{o, &readings[i]})
@@ -218,10 +236,10 @@ func (l *Ledger) fire(c *chain, readings []wire.Reading, at, block uint64) {
 			return len(fired) < most
 		})
 	}
-	c.triggers.overflowed = len(fired) == most
 	for _, f := range fired {
 		l.fireAs(f.order, f.reading, at, block)
 	}
+	return len(fired)
 }
 
 // TakeOverflow reports, once, whether a chain's last readings may have left orders unfired. It changes the effect of no entry.

@@ -36,8 +36,8 @@ func (t *triggers) arm(block uint64) {
 	}
 	for next, found := t.early.Min(); found && next.minBlock <= block; next, found = t.early.Min() {
 		t.early.Delete(next)
-		next.watch.orders.Delete(next.place)
+		next.watch.keep(next.place, false)
 		next.place.early = false
-		next.watch.orders.Set(next.place)
+		next.watch.keep(next.place, true)
 	}
 }
