@@ -85,3 +85,5 @@ One run each of the same build, on a virtual machine of 8 cores, with seed 6101.
 | Roomy, on four shards | **59.9** | 21.7 | **A shard's four lanes, with one carrier each at a time** |
 
 **Five of six runs with 112,790 stops and more gas had needless elections,** mostly once all had ended.
+
+**The next question for separate machines** is what each change below gains by itself, on machines that run nothing else.
