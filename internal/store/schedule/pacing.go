@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"time"
@@ -116,7 +115,6 @@ func (p *pacing) finished(b *batch, lanes int, took, limit time.Duration) {
 	// A small batch's time is that of its round trips, which a larger one shares.
 	cramped := p.window < parts(lanes)*roomyBatch
 	switch {
-	case slow && b.simulated > 0 && !math.IsInf(p.gasWindow.most(), 1): // That window has answered for it. One provider's slow reply would halve this one.
 	case slow && !b.suspect && (p.wasSlow || size >= roomyBatch):
 		p.window = min(p.window, max(p.out/2, parts(lanes)*max(size/2, b.leastSize())))
 	case slow || p.out <= p.window/2 && p.window >= firstWindow:

@@ -49,15 +49,3 @@ func TestBatchesAreSpacedByTheQuotasButUrgentOrdersAreNot(t *testing.T) {
 		t.Errorf("with an urgent order, %d have gone", len(r.handed))
 	}
 }
-
-// Bug 666.
-func TestASlowCarrierShrinksTheWindowOnOrdersOnlyWhereNoneBoundsGas(t *testing.T) {
-	const lanes, size, limit = 16, 200, 500 * time.Millisecond
-	for usual, shrinks := range map[time.Duration]bool{limit / 2: false, distantBatch / 2: true} {
-		p := pacing{window: firstWindow, out: lanes * size, gasWindow: gasWindow{base: usual, size: 1e9, out: 1e9}}
-		p.finished(&batch{items: make([]wire.Item, size), simulated: 1e8, took: limit}, lanes, limit, limit)
-		if p.window < firstWindow != shrinks || !shrinks && p.gasWindow.most() >= 1e9 {
-			t.Errorf("where batches take %s, the windows are %d and %.0f", usual, p.window, p.gasWindow.most())
-		}
-	}
-}
