@@ -119,14 +119,14 @@ func (k *carrying) leave(b *book) {
 	}
 }
 
-// bringFellows offers the batch more of the book of a ticket that it has just taken.
+// bringFellows offers the batch more of the book of a ticket that it has just taken, up to a carrier's worth.
 func (s *Scheduler) bringFellows(f *filling, t *Ticket) {
-	c, b, seen := t.chain, t.fellows(), 0
+	c, b, seen, full := t.chain, t.fellows(), 0, f.gas+f.carrierGas
 	for ; b.tickets[0].state == gone; b.tickets = b.tickets[1:] {
 		b.gone--
 	}
 	for _, u := range b.tickets {
-		if seen == fellowsSeen || !f.takes(t.priority()) {
+		if seen == fellowsSeen || f.gas > full || !f.takes(t.priority()) {
 			return
 		}
 		if u.state == gone || u.state == inHand {
