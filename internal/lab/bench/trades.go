@@ -13,6 +13,9 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/perps"
 )
 
+// mostBlocksRead keeps one query's logs under what a simulated chain returns.
+const mostBlocksRead = 50
+
 // owed is the hashes of some keys that must trade.
 type owed map[common.Hash]bool
 
@@ -32,8 +35,14 @@ func (c *race) awaitTrades(ctx context.Context, keys owed, limit time.Duration) 
 		return err
 	}
 	defer chain.Close()
-	query := ethereum.FilterQuery{Addresses: []common.Address{perps.Address}, FromBlock: new(big.Int).SetUint64(c.readTo)}
+	query := ethereum.FilterQuery{Addresses: []common.Address{perps.Address}}
 	for deadline := time.Now().Add(limit); len(keys) > 0 && time.Now().Before(deadline); {
+		head, err := chain.BlockNumber(ctx)
+		if err != nil {
+			return err
+		}
+		last := min(head, c.readTo+mostBlocksRead)
+		query.FromBlock, query.ToBlock = new(big.Int).SetUint64(min(c.readTo, last)), new(big.Int).SetUint64(last)
 		logs, err := chain.FilterLogs(ctx, query)
 		if err != nil {
 			return err
@@ -44,7 +53,10 @@ func (c *race) awaitTrades(ctx context.Context, keys owed, limit time.Duration) 
 			}
 			c.readTo = log.BlockNumber
 		}
-		query.FromBlock.SetUint64(c.readTo)
+		if last < head {
+			c.readTo = last
+			continue
+		}
 		if err := load.Sleep(ctx, samplePeriod/4); err != nil {
 			return err
 		}
