@@ -27,6 +27,9 @@ const (
 	// memory only with its checkpoint, and those end many times as fast as they came.
 	drainStep = 10_000
 	saverPoll = 250 * time.Millisecond
+	// A checkpoint of largeCheckpoint bytes is made durable even for a range read. Through the memtable it would be one buffer, and
+	// copying that as it grows cannot be interrupted, so a collection would stop the whole store meanwhile.
+	largeCheckpoint = 16 << 20
 	// maxScans bounds the range reads that wait for a checkpoint.
 	maxScans = 1024
 	// diskPatience is how long one use of the disk may take before it counts as hanging. The largest checkpoint takes a few seconds.
@@ -191,6 +194,7 @@ func (s *store) save(durably bool) error {
 	}
 	s.mu.Unlock()
 	if checkpoint != nil {
+		durably = durably || checkpoint.Exceeds(largeCheckpoint)
 		if err := s.write(checkpoint, durably); err != nil {
 			return err
 		}

@@ -2,17 +2,19 @@ package store
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
-func (s *store) addKey(t *testing.T, key string) {
-	entry := ledger.Encode(&ledger.Command{Time: 1, Ops: []ledger.Op{{Cancel: []string{key}}}})
+func (s *store) addKey(t *testing.T, keys ...string) {
+	entry := ledger.Encode(&ledger.Command{Time: 1, Ops: []ledger.Op{{Cancel: keys}}})
 	must.Do(t, s.Apply([]replica.Entry{{Index: s.ledger.Applied() + 1, Data: entry}}))
 }
 
@@ -72,5 +74,22 @@ func TestAStoreDoesNotGuessWhatItCannotRead(t *testing.T) {
 		if openIn(t, s.node.DataDir).ledger.Order("saved") == nil {
 			t.Errorf("an unreadable %s cost it its state", name)
 		}
+	}
+}
+
+// Bug 666. Only a durable checkpoint is written without being held whole in memory.
+func TestARangeReadsCheckpointIsDurableOnlyIfItIsLarge(t *testing.T) {
+	s := withKeys(t, "saved")
+	s.addKey(t, "small")
+	if must.Do(t, s.save(false)); s.Durable() == s.ledger.Applied() {
+		t.Error("a small one has made a file")
+	}
+	keys := make([]string, largeCheckpoint/new(order.Order).Msgsize()+1)
+	for i := range keys {
+		keys[i] = fmt.Sprint("key-", i)
+	}
+	s.addKey(t, keys...)
+	if must.Do(t, s.save(false)); s.Durable() != s.ledger.Applied() {
+		t.Error("a large one has gone through the memtable")
 	}
 }

@@ -102,6 +102,16 @@ func (cp *Checkpoint) takeChain(c *chain) {
 	c.savedFrom, c.savedTo, c.unsavedFrom = from, to, math.MaxUint64
 }
 
+// Exceeds reports whether its orders may take more than so many bytes.
+func (cp *Checkpoint) Exceeds(bytes int) bool {
+	for _, v := range cp.orders {
+		if bytes -= v.order.Msgsize(); bytes < 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // Write adds the checkpoint to a batch, in the order of its keys.
 func (cp *Checkpoint) Write(batch Batch) {
 	slices.SortFunc(cp.orders, func(a, b version) int { return cmp.Compare(a.id, b.id) })
