@@ -261,7 +261,7 @@ func TestAMoveFiresAllItsStopsAtOnceInEntriesOfBoundedSize(t *testing.T) {
 			firedAt[versions[1].DueAt]++
 		}
 		most := slices.Max(slices.Collect(maps.Values(firedAt)))
-		require(most <= 2000, "one entry has fired %d stops", most)
+		require(most <= 12_000, "one entry has fired %d stops", most)
 	})
 }
 

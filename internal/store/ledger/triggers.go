@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// firingsPerOp bounds a command's time, for which every signature waits. A leader proposes the readings again for the rest.
+	// firingsPerOp bounds a command's time, far below that for which a leader resigns. A leader proposes the readings again for the rest.
 	// Before version 8 the bound is firingsPerBlock.
-	firingsPerOp, firingsPerBlock = 1000, 25_000
+	firingsPerOp, firingsPerBlock = 6000, 25_000
 	// maxWatches and maxWatchBytes bound a chain's distinct trigger calls. They leave room for 100,000 beside what is kept in reserve.
 	maxWatches    = 120_000
 	maxWatchBytes = 24 << 20
