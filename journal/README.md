@@ -475,6 +475,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [640](bug-640-a-run-whose-data-moves.md) | A watch's run whose data moves gets a no-op in place of its bump |
 | [664](bug-664-few-keys-one-carrier-each.md) | With few keys, each lane sent one carrier at a time |
 | [665](bug-665-an-urgent-stop-fires-last.md) | An urgent stop waited for a large move's others to fire |
+| [666](bug-666-a-listing-deposes-the-leader.md) | A listing deposed the leader, just after a large cascade had become final |
 | [692](bug-692-logs-of-a-replaced-final-block.md) | A watch never read the logs that replaced final blocks |
 | [686](bug-686-runs-were-not-counted.md) | A suspension's counts left out a watch's runs |
 | [687](bug-687-a-suspension-of-nothing.md) | A suspension that could match nothing was accepted |

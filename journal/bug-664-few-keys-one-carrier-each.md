@@ -13,7 +13,7 @@ A turn also brings at most one carrier's worth of its market. In a batch of seve
 | `R2` with 4 keys | 26.0, 26.0 s | 13.8, 13.8 s | 10.7, 10.1 s |
 | 50,000 stops on four shards, with five times the gas | 21.8, 21.6 s | 8.7, 8.1 s | 8.3, 7.9 s |
 
-The first row's second figures also have [bug 665's fix](bug-665-an-urgent-stop-fires-last.md).
+The first row's second figures also have two changes that were dropped later, and showed no gain by themselves.
 
 **What is left.** With four keys the three lanes are busy for 93% of the time. A lane does not check its next batch while the last is being signed, and one batch cannot grow past what a provider runs within `max_check_age`. Doing both at once could give a lane 1.4 times its rate. It was not built, since a fifth key gives as much.
 
