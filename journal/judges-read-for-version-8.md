@@ -72,3 +72,23 @@ Its record was not kept. Two more runs of that rollback passed, as did one of 71
 The audit is probably at fault. If a snapshot holds an open carrier and a lost no-op takes its nonce, its tries end as `fenced`, with no outcome. `view.lapsed` takes such a try for one that has lapsed, and `lapsedAt` does not count a used nonce, though the manual does.
 The reader left it as it was, since a judge should not be loosened on a guess.
 The rule was then shown wrong by itself: `TestATryIsVoidOnceALostNoopHasUsedItsNonceForGood` builds that history, and the audit said that the try "could run until never". It now counts a nonce that a no-op has used for good, and still objects before that is final. At first it counted any transaction there, which a second reader found too loose. That this was the failed run's cause is not proved.
+
+## A later reading: watches, suspensions, stories and markets
+
+Another second reader, a model, read what had changed in those judges since.
+
+| Change | Verdict |
+|---|---|
+| A bump may have old interest under an `intent` (b04d5ca1) | Right, since only a bump is excused, and a planted intent that covers nothing is caught. But the excuse compared the call's label alone, so a wrong trigger or contract passed too. All but the interest must now match. |
+| The soak's `usedTicketBy` (334af025) | Right. It needs a success on that block's own branch, under the same guard and ticket. |
+| The soak's suspensions (f51414c4) | A lift that cancels could end any covered order, where the manual spares those that are not due. A resting stop, and an order before its `not_before`, are now planted and caught. |
+| The soak's `End.Carried` | It dropped such an end whenever it was heard, though only a restore can lose a carrier. It must now have been heard in the lost time. |
+| The markets' `longBetweenCeilings` (b93a82ea) | It dropped the rule on no-ops for the whole run. Only the calls that were signed within a block and a second of the rise may now get one. 40 seeds pass. |
+| The simulation's stories | Any chain's pause, and any suspension, excused every order's wait. One now counts only for the orders that it covers. |
+| The audit's `checkTold` | Any fault excused a firing on a value that does not meet the trigger. None does now. |
+
+Three things are still looser than they might be:
+
+- `checkTold` lets any fault excuse a wrong block or value, even a node's death. A record does not say which faults touch an endpoint.
+- The simulation judges no story after a rollback or an upgrade, and lets any run blame its `source`.
+- It excuses a run's cancellation by any block from a finality before its answer. For a stop that has just opened, one of those owes nothing.

@@ -28,7 +28,7 @@ func (j *judge) checkTold(s *story) {
 		return
 	}
 	t, chain := s.last.Told, s.chain
-	if t.Fired && !t.Revised && len(s.spec.Trigger) > 0 && !j.faultBetween(chain.ID, t.DueAt-int64(chain.MaxHeadAge), t.DueAt) {
+	if t.Fired && !t.Revised && len(s.spec.Trigger) > 0 {
 		j.checkFiring(s, t)
 	}
 	if t.IncludedAt == 0 {
@@ -55,6 +55,9 @@ func (j *judge) checkFiring(s *story, t *told) {
 	trigger, chain := &s.spec.Trigger[0], s.chain
 	if !satisfies(trigger.Op, compareWords(t.FiredValue, trigger.Value, trigger.Signed)) {
 		j.violate(untrueStory, s.key, "it says that it fired on %s, which does not meet its trigger", t.FiredValue)
+		return
+	}
+	if j.faultBetween(chain.ID, t.DueAt-int64(chain.MaxHeadAge), t.DueAt) {
 		return
 	}
 	gave := func(at place) bool {

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -11,9 +12,6 @@ import (
 
 // TestMarkets runs a cascade into a full chain, with at most one failure of a machine. No order may be lost.
 func TestMarkets(t *testing.T) { sweep(t, *seedCount/10, (*world).market) }
-
-// longBetweenCeilings is counted where bug 385 gives every signed call a no-op. That has tests of its own, which are expected to fail.
-const longBetweenCeilings = "a fee between the ceilings for over 40 s"
 
 // singleFailures each take one machine out for longer than any lease.
 var singleFailures = []fault{
@@ -44,7 +42,8 @@ func (w *world) market() {
 	}
 	w.submit(flood...)
 	span := time.Duration(2*blocks) * c.BlockTime
-	calm := w.disturb(c, span)
+	stranded := map[order.Slot]bool{}
+	calm := w.disturb(c, span, stranded)
 	if w.chance(0.2) { // Liquidations follow, more than one lane or one block holds.
 		calm = false
 		w.after(w.upTo(2*c.BlockTime), func() {
@@ -75,14 +74,14 @@ func (w *world) market() {
 	}
 	for slot := range w.checker.slots {
 		o := w.checker.at(slot)
-		if o.Void != nil || !o.FillsFence() && slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop }) {
+		if !stranded[slot] && (o.Void != nil || !o.FillsFence() && slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })) {
 			noops[slot.Lane]++
 		}
 	}
 	// Without empty blocks a halt looks like a shunned call, and may cost each lane's first nonce.
 	mayLookShunned := !c.EmptyBlocks && w.counts["fault: a halt"] > 0
 	for _, lane := range w.lanes {
-		require(noops[lane] == 0 || w.counts[longBetweenCeilings] > 0 || mayLookShunned && noops[lane] == 1, "%d calls of lane %s got no-ops", noops[lane], lane)
+		require(noops[lane] == 0 || mayLookShunned && noops[lane] == 1, "%d calls of lane %s got no-ops", noops[lane], lane)
 	}
 	for _, spec := range others {
 		waited := w.order(spec).Inclusion.Block.Number - submitted[spec]
@@ -105,7 +104,9 @@ func (w *world) blocksAllowed(c *modelChain, p order.Priority) uint64 {
 }
 
 // disturb plans what else happens during a cascade, and reports whether that is nothing.
-func (w *world) disturb(c *modelChain, span time.Duration) (calm bool) {
+// It marks as stranded the calls that were signed before a fee could be seen to pass their ceiling, if that lasts over 40 s.
+// Bug 385 gives those no-ops, and has tests of its own.
+func (w *world) disturb(c *modelChain, span time.Duration, stranded map[order.Slot]bool) (calm bool) {
 	during := func(what string, begin, end func()) {
 		w.after(w.upTo(span/2), func() {
 			w.logf("fault: %s", what)
@@ -117,9 +118,14 @@ func (w *world) disturb(c *modelChain, span time.Duration) (calm bool) {
 	switch f := pick(w, singleFailures...); w.rand.IntN(7) {
 	case 0:
 		var began time.Duration
-		during("a fee past the ceiling", func() { c.baseFee, began = 60*gwei, w.now }, func() {
-			if c.baseFee = usualBaseFee; w.now-began > 40*time.Second {
-				w.counts[longBetweenCeilings]++
+		var signed map[order.Slot]*record
+		during("a fee past the ceiling", func() {
+			c.baseFee, began = 60*gwei, w.now
+			w.after(c.BlockTime+time.Second, func() { signed = maps.Clone(w.checker.slots) })
+		}, func() {
+			c.baseFee = usualBaseFee
+			for slot := range signed {
+				stranded[slot] = w.now-began > 40*time.Second
 			}
 		})
 	case 1:

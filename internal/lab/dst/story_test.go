@@ -1,9 +1,12 @@
 package dst
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -35,7 +38,7 @@ func (h *hindrance) note(stands bool, index uint64, from, to order.Time) {
 
 // leaderApplied takes an entry that a leader has applied. Its orders are held until then, which on a slow disk is long after the entry's time.
 func (h *hindrances) leaderApplied(index uint64, now order.Time) {
-	for _, one := range []*hindrance{&h.paused, &h.suspended} {
+	for _, one := range h.byScope {
 		if one.endedIn == index {
 			one.spans[len(one.spans)-1][1] = max(one.spans[len(one.spans)-1][1], now)
 		}
@@ -52,10 +55,27 @@ func (h *hindrance) within(from, to order.Time) (most time.Duration) {
 	return most
 }
 
+// scope is the orders that a pause or a suspension holds.
+type scope struct {
+	cause            order.Cause
+	chainID          uint64
+	contract         common.Address
+	selector, prefix string
+}
+
+func scopeOf(s *order.Suspension) scope {
+	return scope{order.BySuspension, s.ChainID, s.Contract, string(s.Selector), s.Prefix}
+}
+
+func (s scope) covers(o *order.Order) bool {
+	return o.Spec.ChainID == s.chainID && (s.contract == common.Address{} || s.contract == o.Spec.Call.To) &&
+		strings.HasPrefix(string(o.Spec.Call.Data), s.selector) && strings.HasPrefix(o.Spec.Key, s.prefix)
+}
+
 // hindrances are what the log has shown of the causes that operators bring about.
 type hindrances struct {
-	paused, suspended hindrance
-	lastEntry         order.Time
+	byScope   map[scope]*hindrance
+	lastEntry order.Time
 	// clockJumped means that an entry's time has been far from the true one.
 	clockJumped bool
 }
@@ -63,12 +83,24 @@ type hindrances struct {
 // noteHindrances takes each entry, before its changes are audited.
 func (k *checker) noteHindrances(state *ledger.Ledger, command *ledger.Command) {
 	h := &k.hindrances
-	paused := slices.ContainsFunc(state.Lanes(), func(ln *order.Lane) bool {
-		chain := state.Chain(ln.ID.ChainID)
-		return ln.ModeOn(chain) != order.Active || ln.Halt != "" || chain.Halt != ""
-	})
-	h.paused.note(paused, state.Applied(), h.lastEntry, command.Time)
-	h.suspended.note(len(k.suspensions) > 0, state.Applied(), h.lastEntry, command.Time)
+	var standing []scope
+	for _, ln := range state.Lanes() {
+		if chain := state.Chain(ln.ID.ChainID); ln.ModeOn(chain) != order.Active || ln.Halt != "" || chain.Halt != "" {
+			standing = append(standing, scope{cause: order.ByPause, chainID: ln.ID.ChainID})
+		}
+	}
+	for _, s := range k.suspensions {
+		standing = append(standing, scopeOf(s))
+	}
+	if h.byScope == nil {
+		h.byScope = map[scope]*hindrance{}
+	}
+	for _, s := range standing {
+		h.byScope[s] = cmp.Or(h.byScope[s], new(hindrance))
+	}
+	for s, one := range h.byScope {
+		one.note(slices.Contains(standing, s), state.Applied(), h.lastEntry, command.Time)
+	}
 	h.clockJumped = h.clockJumped || k.w.timeError > 0 || command.Time < h.lastEntry || command.Time > k.w.wall().Add(storySlack)
 	h.lastEntry = command.Time
 }
@@ -129,10 +161,14 @@ func (k *checker) auditWaits(o *order.Order) {
 	for cause, wait := range s.Waits.All {
 		possible := true
 		switch cause {
-		case order.ByPause:
-			possible = wait <= h.paused.within(s.DueAt, s.Until())
-		case order.BySuspension:
-			possible = wait <= h.suspended.within(s.DueAt, s.Until())
+		case order.ByPause, order.BySuspension:
+			var most time.Duration
+			for held, one := range h.byScope {
+				if held.cause == cause && everHad(held.covers) {
+					most += one.within(s.DueAt, s.Until())
+				}
+			}
+			possible = wait <= most
 		case order.ByQuota:
 			possible = slices.ContainsFunc(c.nodes, func(n *node) bool { return n.quota != nil })
 		case order.BySource:

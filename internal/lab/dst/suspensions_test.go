@@ -1,13 +1,10 @@
 package dst
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -41,10 +38,7 @@ func (k *checker) requireUnsuspended(r *record) {
 		if r == nil || r.isTopUp() {
 			return
 		}
-		spec := r.order().Spec
-		spared := spec.ChainID != s.ChainID || s.Contract != (common.Address{}) && s.Contract != spec.Call.To ||
-			!bytes.HasPrefix(spec.Call.Data, s.Selector) || !strings.HasPrefix(r.key, s.Prefix)
-		require(spared, "%s is signed under the suspension %s", r.key, s.Name)
+		require(!scopeOf(s).covers(r.order()), "%s is signed under the suspension %s", r.key, s.Name)
 	}
 }
 

@@ -191,7 +191,9 @@ func (o owed) asTraderHasIt() string {
 
 // differsInInterestAtMost reports whether a spec has its terms, as they were at any block.
 func (o owed) differsInInterestAtMost(spec *order.Spec) bool {
-	return o.trades > 0 && o.flaw == nil && strings.Contains(string(spec.Call.Data), o.asTraderHasIt())
+	_, interest, _ := strings.Cut(string(spec.Call.Data), o.asTraderHasIt())
+	_, err := fmt.Sscanf(interest, "with %d.", &o.interest)
+	return err == nil && o.isIn(spec)
 }
 
 // allows reports whether a call that has been signed may still be mined.

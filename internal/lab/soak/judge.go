@@ -276,11 +276,11 @@ func (c *court) judgeOrder(o *Order) {
 		slots[t.slot] = true
 		c.judgeSignature(o, t)
 	}
-	ends := s.judgedEnds(o.Ends)
+	ends := c.judgedEnds(s, o.Ends)
 	for _, e := range ends {
 		tries[e.Try] = true
 	}
-	for _, e := range slices.Concat(s.judgedEnds(o.LostEnds), ends) {
+	for _, e := range slices.Concat(c.judgedEnds(s, o.LostEnds), ends) {
 		c.judgeEnd(o, e)
 	}
 	c.judgeTurn(o, end)

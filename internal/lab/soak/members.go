@@ -111,9 +111,9 @@ func (c *court) judgeMembers(o *Order, end *End) {
 }
 
 // judgedEnds leaves out the carried tries that an order gave up. They are numbered anew when an earlier one runs, and the audit judges them.
-func (s story) judgedEnds(ends []End) []End {
+func (c *court) judgedEnds(s story, ends []End) []End {
 	if !s.carried() { // A restore may have lost the only record of a carrier that was never sent.
-		return slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Carried })
+		return slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Carried && c.Lost.overlaps(e.Seen, e.Seen) })
 	}
 	ends = slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Rearmed })
 	return slices.CompactFunc(ends, func(a, b End) bool { return a.Reason == b.Reason && a.OutOfTurn == b.OutOfTurn })

@@ -52,7 +52,22 @@ func (c *court) judgeSuspended(o *Order) {
 }
 
 func (c *court) cancelledByLift(o *Order, e End) bool {
-	return slices.ContainsFunc(c.suspensionsOf(o), func(s Suspension) bool { return s.Cancels && o.Born < s.May.To && s.Must.To < e.Seen })
+	return slices.ContainsFunc(c.suspensionsOf(o), func(s Suspension) bool {
+		return s.Cancels && s.Must.To < e.Seen && c.mayBeDue(o, s.May.To)
+	})
+}
+
+// mayBeDue reports whether an order can have been due by a time. A lift leaves any other alone.
+func (c *court) mayBeDue(o *Order, by int64) bool {
+	if max(o.Born, o.window().From-int64(clockSlack)) >= by {
+		return false
+	}
+	for _, b := range c.blocks {
+		if !o.isStop() || b.fired && b.Time < by && (b.replaced == 0 || b.replaced > o.Born-int64(c.MaxHeadAge)) {
+			return true
+		}
+	}
+	return false
 }
 
 // unsuspended returns the time that counts against Kestrel between two moments, less that in which some suspensions may have been in force.

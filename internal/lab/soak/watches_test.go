@@ -37,7 +37,8 @@ func (w *world) revertsAt(k kind, wavePrice, gatePrice uint64) {
 	w.mined[6][1].Succeeded = false
 }
 
-func (w *world) losesTry(wasCarried bool) {
+func (w *world) losesTry(wasCarried bool, lostFrom int) {
+	w.Lost = Span{at(lostFrom), at(15)}
 	o := w.order(raced, ended("cancelled", 20))
 	o.Replayed, o.CancelSent, o.LostEnds = true, at(2), []End{{Reason: "delayed", Rearmed: true, Seen: at(8), Carried: wasCarried}}
 }
@@ -102,8 +103,9 @@ func TestTheJudgeOfWatchesBlockedStopsAndEnforcedConditions(t *testing.T) {
 		{"one that succeeds behind another, and goes again", "double_effect", func(w *world) { again(w, 1, high, carried.Succeeded) }},
 		{"one that reverts while it is true", "untrue_reason", func(w *world) { w.revertsAt(enforced, low, high) }},
 
-		{"a lost try in a carrier that was never sent", "", func(w *world) { w.losesTry(true) }},
-		{"a lost plain try with no call", "untrue_reason", func(w *world) { w.losesTry(false) }},
+		{"a lost try in a carrier that was never sent", "", func(w *world) { w.losesTry(true, 1) }},
+		{"one that no restore has lost", "untrue_reason", func(w *world) { w.losesTry(true, 9) }},
+		{"a lost plain try with no call", "untrue_reason", func(w *world) { w.losesTry(false, 1) }},
 	} {
 		w := newWorld()
 		c.plant(w)
