@@ -26,6 +26,9 @@ Eras of a fixed length would make that grow with the years. Eras that merge as t
 Now slots keep the order of their nonces, the hash of an order that rested has its hour, and an `oco` set has the newest ID of its last change.
 
 The price is that a store reads and hashes its rows for each base, where it sent files: 35 s at this size on a busy machine, and by extrapolation 45 minutes for a year. A restore merges the eras and writes the tables anew.
+On real processes, with a million keys and a whole cluster on four busy cores, a first base took 21 s and a restore 6 s. The release took 5 to 7 s and under 3 s a million, on seven cores. Each is one run.
+
+Events are not in the benchmark. Their pages end where a store's checkpoints fell, so another source uploads all seven days of them again. By arithmetic that adds 2% after a year, and 20% after a month.
 
 ## Two copies
 

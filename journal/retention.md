@@ -35,6 +35,7 @@ That costs the log about 15 bytes an order, and makes a stale store, a restore o
 
 At first an entry had 128 orders, and the next followed 20 ms later. That cost each store about 40 µs an order. With a whole cluster on four cores at 1,000 orders a second, the p99 wait went from 138 to 380 ms, in one run.
 A day's orders need only 23 a second. So the pause now grows with the events of live orders, down to 250 orders a second.
+The same case then gave 122 ms while orders shrank, 99 while they were archived, and 255 before either. That is one run on a machine whose noise is larger than any effect, so it shows no slowing, and does not rule a small one out.
 
 ## What may still touch an old order
 
@@ -53,4 +54,6 @@ Each store now compacts the range itself, once shrinking pauses or a million hav
 ## Tests
 
 `TestShrinkingSeeds` trades, lets the blocks be forgotten, and then shrinks from stale disks amid every other fault, while clients repeat, revise, cancel and follow old keys. Its judge works out each answer from the whole order.
+It catches the removal of the sum's check, of the wait for forgotten blocks, and of the digest's comparison. In about 2,800 seeds no shrunk key gave a wrong answer.
+Eleven failed on the judge of orders' stories, and one on a gap behind a carrier that fitted no block, with no signed order shrunk.
 It is a story of its own, since one more fault in the common deck would have changed every seed that stands for a bug, and those storms are too short for a signed order to shrink.

@@ -72,7 +72,6 @@ func shrinkPast(ctx context.Context, r *run, part *Part) error {
 	part.Figures["archived_ms"] = timeUntil(ctx, part.from, overtime, hasShrunk(1))
 	began := time.Now()
 	part.Figures["shrunk_ms"] = timeUntil(ctx, began, overtime, hasShrunk(uint64(r.StoredKeys)))
-	part.Figures["archive_bytes_per_order"] = rounded(dirMiB(r.archiveDir()) * mib / float64(r.StoredKeys))
 	ended := time.Now()
 	part.measure = func(r *run, figures Figures) {
 		figures["p99_archiving_ms"] = r.orders().between(part.from, began).waits(timed).ReadyP99
@@ -106,6 +105,7 @@ func weighShrunk(ctx context.Context, r *run, part *Part) error {
 	if err := cmp.Or(shrinkPast(ctx, r, part), load.Sleep(ctx, afterShrinking)); err != nil {
 		return err
 	}
+	part.Figures["archive_bytes_per_order"] = rounded(dirMiB(r.archiveDir()) * mib / float64(r.StoredKeys))
 	part.Figures["bytes_per_key"], part.measure = weigh(), nil
 	return nil
 }
