@@ -121,7 +121,7 @@ func (s *server) carrier(x *exchange) *client.Problem {
 
 func riderOf(member client.Member, saved, carrier *order.Order) client.Rider {
 	rider := client.Rider{Member: member, State: client.State(saved.State.String())}
-	if in := saved.InSlot(carrier.Slot()).Inclusion; in.Ours() && carrier.Inclusion != nil && in.Hash == carrier.Inclusion.Hash {
+	if in := saved.InSlot(carrier.Slot()).Inclusion; saved.Shrunk == nil && in.Ours() && carrier.Inclusion != nil && in.Hash == carrier.Inclusion.Hash {
 		rider.Outcome, rider.GasUsed, rider.FeePaid = in.Outcome.String(), in.GasUsed, client.Amount(in.Fee.Dec())
 		if in.Outcome == order.Skipped && in.Record != nil {
 			rider.SkipReason = skipReasons[in.Record.Outcome]

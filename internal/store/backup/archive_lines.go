@@ -141,6 +141,7 @@ func (old *oldLines) settle() error {
 		case end.At == 0:
 			old.lost++
 		case fileOf(end.At, false).day() == old.file.day():
+		case end.Shrunk: // Another history's line has replaced its own, which no store can write again.
 		case fileOf(end.At, false).day() > old.file.day() && lines[i].outdoes(end.Found):
 			if old.kept == nil {
 				old.kept = map[string]ledger.Trade{}

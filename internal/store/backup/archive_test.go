@@ -335,3 +335,19 @@ func TestALostLineGoesBeforeItsNewOneComesHoweverManyDaysWait(t *testing.T) {
 		t.Errorf("it has %v", b.days())
 	}
 }
+
+func TestAShrunkKeyKeepsALineWhenItsHistoryIsRestoredAfterAnother(t *testing.T) {
+	b := newBooks(t)
+	b.end(1, "kept")
+	fork := b.disk.Clone()
+	b.end(1, "a")
+	b.today = 3
+	b.due = b.now()
+	b.expectArchive(map[string]int{"kept": 1, "a": 1})
+	first := b.disk.Clone()
+	b.restore(fork)
+	b.end(3, "a")
+	b.expectArchive(map[string]int{"kept": 1, "a": 3})
+	b.restore(first)
+	b.expectArchive(map[string]int{"kept": 1, "a": 3})
+}

@@ -345,7 +345,7 @@ func (l *Leader) isWatchs(key string) bool {
 		return false
 	}
 	o := l.ledger.Order(key)
-	if o == nil {
+	if o == nil || o.Shrunk != nil { // That no longer says whose it was.
 		return true
 	}
 	name, _ := l.ledger.RunOf(o)

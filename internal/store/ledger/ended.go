@@ -30,7 +30,8 @@ func AllEnded(view Disk) iter.Seq[Ended] {
 type End struct {
 	At order.Time
 	// Found, unless empty, is the Trade of an adopted order.
-	Found Trade `json:",omitempty"`
+	Found  Trade `json:",omitempty"`
+	Shrunk bool  `json:",omitempty"`
 }
 
 // Trade names a state, with the transaction and the block that gave it.
@@ -42,9 +43,9 @@ func TradeOf(state, tx, block string) Trade { return Trade(state + " " + tx + " 
 // EndOf returns an order's.
 func EndOf(o *order.Order) End {
 	if o.Adoption == nil || o.Inclusion == nil {
-		return End{At: o.EndedAt}
+		return End{At: o.EndedAt, Shrunk: o.Shrunk != nil}
 	}
-	return End{o.EndedAt, TradeOf(o.State.String(), o.Inclusion.Hash.Hex(), o.Inclusion.Block.Hash.Hex())}
+	return End{At: o.EndedAt, Found: TradeOf(o.State.String(), o.Inclusion.Hash.Hex(), o.Inclusion.Block.Hash.Hex())}
 }
 
 // EndsOf returns each key's.

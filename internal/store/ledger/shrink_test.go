@@ -145,3 +145,19 @@ func TestNoReorgIsFollowedBackToAShrunkOrder(t *testing.T) {
 		}
 	})
 }
+
+func TestAVersionWhoseRunHasShrunkDoesNotTradeAgain(t *testing.T) {
+	run(t, func(r *rig) {
+		r.define(stops())
+		r.answer(owes(1, 0, "terms"))
+		r.mine(r.sign(laneA, runKey(1, 1), order.Original))
+		r.age()
+		r.shrink(0, runKey(1, 1)) // Its subject has yet to count its end.
+		r.answer(says(1, wire.OwesNothing))
+		r.shrink(1, runKey(1, 1))
+		r.answer(owes(1, 0, "other terms"))
+		r.expectSubject(1, order.Traded, 1)
+		r.answer(owes(1, 1, "terms"))
+		r.expectSubject(1, order.Armed, 2)
+	})
+}
