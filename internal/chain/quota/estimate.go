@@ -20,6 +20,8 @@ const (
 	eased, reserve = 0.7, 500 * time.Millisecond
 	// Refusals that the limit does not explain are borne after mostUnexplained windows, with a margin. A share over mostBorne never is.
 	mostUnexplained, borneMargin, mostBorne = 3, 0.15, 0.7
+	// A window's flow may be strayCalls short by chance, which is much of a small limit.
+	strayCalls = 4
 	// headroom is the part of a found limit that is used at first.
 	headroom = 0.9
 	// growthTime is how long a found limit takes to grow by half. After twice as long it is 13 times as high.
@@ -160,7 +162,7 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 	case e.phase == measuring, e.tally.refusedShare() > mostBorne && e.flow < eased*e.found: // The limit has fallen again.
 		next = e.measured(least, now)
 	default:
-		next = e.judge(now)
+		next = e.judge(least, now)
 	}
 	e.begin(next, now)
 }
@@ -204,9 +206,9 @@ func (e *estimate) hasSaved(round tally, now time.Time) bool {
 }
 
 // judge takes a window of easing.
-func (e *estimate) judge(now time.Time) (next phase) {
+func (e *estimate) judge(call float64, now time.Time) (next phase) {
 	p, flow := &e.episode, e.tally.through/now.Sub(e.since).Seconds()
-	if e.tally.refused > 0 && flow < e.found*(1+eased)/2 {
+	if e.tally.refused > 0 && flow < min(e.found*(1+eased)/2, e.found-strayCalls*call) {
 		p.unexplained, p.tally = p.unexplained+1, p.tally.plus(e.tally)
 	} else if e.tally.refused > 0 {
 		e.foundAt = now // It has just been found again, and must not be outgrown by the time that easing ends.
