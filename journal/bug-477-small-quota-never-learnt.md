@@ -1,6 +1,6 @@
 # Bug 477: a quota of under 15 calls a second is never learnt
 
-**Found by** an independent tester, a model, on real processes. Version 6 has it too. **Fixed** in version 8, but for [bug 571](bug-571-lines-at-ten-calls-a-second.md).
+**Found by** an independent tester, a model, on real processes. Version 6 has it too. **Fixed** in version 8, with [bug 571](bug-571-lines-at-ten-calls-a-second.md).
 
 **How it shows.** Three endpoints each fall to 10 calls a second, beside lines of stuck calls. Kestrel goes on offering each of them 60 to 150, and few sends get through. Gaps last 88 s to over 100 s. With the same limit stated, they last 41 s.
 

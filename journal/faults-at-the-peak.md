@@ -51,6 +51,20 @@ The figure turns on which carriers the reorg drops, so one pair of runs says lit
 | The brown-out | 0.84 | 0.90 |
 | The reorg | 0.92 | 1.28 |
 
+## Plain orders still miss
+
+With 11,279 plain orders on Base, the urgent p99 was 2.6 s after the changes above. With 6,000 the faults come 2.5 s into the burst, while the quotas are still being learnt. That is the harder case, and the log showed four more causes.
+
+| Cause | Change |
+|---|---|
+| A check was left to two endpoints, and waited 250 ms for one that was refusing calls. | A refusal brings in the third at once. |
+| The question of which block is served waited out `max_check_age` for the slowed provider. | It is not awaited once two have answered. Its silence can only raise the answer. |
+| Each election took a tenth off the learnt limits. | It no longer does. |
+| The slowed provider's quota set the size of every batch, to one order. | The two largest quotas do. |
+
+With the first three, that case had an urgent p99 of 4.9 s, and 20.3 calls an order. With all four it had 3.6 s and 17.7. Each is one run.
+Twelve urgent plain orders a second take about half of what two providers give. While undone calls are checked again they [get a quarter](finish-first.md), so they queue. I left that order of service alone.
+
 ## The floor
 
 An urgent order lands after about 0.5 s. Four blocks are 0.8 s on Base and 1 s on Arbitrum, so the oldest that a reorg drops has used 1.3 to 1.5 s before anyone can know. **Some runs will still miss.**

@@ -71,6 +71,6 @@ Two plain bursts of 800, a minute apart, had 88% and none. In the simulation, 12
 
 In the package's own model, a lane said that it was held back whenever it checked no order, even with room and nothing to do. So no limit could ever lapse there. It now says so only when it has no room, as the real endpoints do. No test's limit changed.
 
-## Left open
+## What it left
 
-Bug [571](bug-571-lines-at-ten-calls-a-second.md).
+Bug [571](bug-571-lines-at-ten-calls-a-second.md), which is fixed.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -17,9 +16,9 @@ func TestLinesAreClearedInTimeAtTenCallsASecond(t *testing.T) {
 	}
 }
 
-func TestOpenBug571NoLineIsLateAtTenCallsASecondThatAreNotStated(t *testing.T) {
-	knownbug.Rare(t, 571)
-	sweep(t, 200, func(w *world) {
+// Bug 571. Three seeds in four were late.
+func TestNoLineIsLateAtTenCallsASecondThatAreNotStated(t *testing.T) {
+	sweep(t, max(*seedCount/50, 4), func(w *world) {
 		w.executorCount, w.keys = 8, maxKeys
 		w.addChain(publicPool, blockTime, 3, true)
 		w.found()
