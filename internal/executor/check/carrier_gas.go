@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 	"github.com/holiman/uint256"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -86,7 +87,7 @@ func (c *Carriage) Board(item *wire.Item) (*Rider, error) {
 		return nil, err
 	}
 	r.member, r.enforced, r.supplies = alone.Members[0], manifest.EnforcedViews(item.Spec), manifest.SuppliesOf(item.Spec)
-	spare := c.Cap - min(c.need([]Passage{{Rider: r}}), c.Cap)
+	spare := c.Cap - min(c.need([]Passage{{Rider: r}}, nil), c.Cap)
 	if item.Spec.GasLimit == 0 { // Its trial asks for all that is spare, after its updates and its conditions.
 		spare -= min(r.updateLimits()+r.furtherViews(), spare/2)
 	}
@@ -132,9 +133,9 @@ func (c *Carriage) likelyGas(s *simulation) uint64 {
 	return c.UsualAlone + uint64(len(s.riders)-1)*c.UsualUse
 }
 
-// need returns the gas that reaches each of some members.
-func (c *Carriage) need(members []Passage) uint64 {
-	spent, peak := uint64(ownGas), uint64(0)
+// need returns the gas that reaches each of some members. calldata is their carrier's, or nil for the dearest that it can be.
+func (c *Carriage) need(members []Passage, calldata []byte) uint64 {
+	spent, growth, peak := uint64(ownGas), uint64(0), uint64(0)
 	var whole, load cargo
 	for i := range members {
 		whole.add(members[i].Rider)
@@ -145,20 +146,28 @@ func (c *Carriage) need(members []Passage) uint64 {
 		m := &members[i]
 		for _, supply := range load.add(m.Rider) {
 			if used, made := m.updateGas[supply.Feed]; made {
-				peak = max(peak, spent+ownGas+new(supply.Update.With(supply.Data)).Headroom())
+				peak = max(peak, spent+growth+ownGas+new(supply.Update.With(supply.Data)).Headroom())
 				spent += used + used/growthPart + ownGasEach + spareSlots*params.SstoreSetGas
 			}
 		}
 		// Members that have been left out may have done work that these must now do.
 		more := min(m.before-kept, c.Generous())
-		kept, spent = kept+m.Uses, spent+m.Uses+m.Uses/growthPart+ownGasEach
-		peak = max(peak, spent+more+spareSlots*params.SstoreSetGas+m.member.Headroom(size))
+		// Only its conditions come before its limit, and they are seldom much of its use. So that use is room for those ahead to grow, too.
+		before := spent + max(growth, m.Uses) + m.Uses/growthPart + ownGasEach
+		peak = max(peak, before+more+spareSlots*params.SstoreSetGas+m.member.Headroom(size))
+		kept, spent, growth = kept+m.Uses, spent+m.Uses+ownGasEach, growth+m.Uses/growthPart
 	}
-	return params.TxGas + size*c.ByteGas + max(size*params.TxDataNonZeroGasEIP2028+peak+c.Manifest.Reserve, size*dearestByte)
+	forData := size * params.TxDataNonZeroGasEIP2028
+	if calldata != nil {
+		forData = chain.IntrinsicGas(calldata) - params.TxGas
+	}
+	return params.TxGas + size*c.ByteGas + max(forData+peak+c.Manifest.Reserve, size*dearestByte)
 }
 
-// Limit returns the gas limit of a carrier whose members have passed together.
-func (c *Carriage) Limit(members []Passage) uint64 { return min(c.need(members), c.Cap) }
+// Limit returns the gas limit of a carrier whose members have passed together. Without its calldata, that is the most that it can be.
+func (c *Carriage) Limit(members []Passage, calldata []byte) uint64 {
+	return min(c.need(members, calldata), c.Cap)
+}
 
 // hasReservoir reports whether gas over the cap on a transaction would pay for storage unseen, as it does from Glamsterdam on.
 func (c *Carriage) hasReservoir() bool { return c.SlotPrice > 2*params.SstoreSetGas }

@@ -33,7 +33,7 @@ func (p *Plan) squeezes(terms *Carriage, signer common.Address, r *Rider) (ways 
 	bare := *r
 	bare.member.Call.Gas = 0
 	bare.member.Conditions, bare.member.Postconditions = withoutGas(r.member.Conditions), withoutGas(r.member.Postconditions)
-	spare := terms.Signable - min(terms.need([]Passage{{Rider: &bare}}), terms.Signable)
+	spare := terms.Signable - min(terms.need([]Passage{{Rider: &bare}}, nil), terms.Signable)
 	spare -= spare / 32 // Two calls on the way may each keep a 64th.
 	for _, share := range callShares {
 		tight, forCall := *terms, spare/wholeShare*share
@@ -64,7 +64,7 @@ func withoutGas(conditions []contracts.Condition) []contracts.Condition {
 func (c *CarrierCheck) fit(p *Passage, answers []chain.Answer) {
 	alone := *p
 	alone.before = 0
-	if c.terms.Limit([]Passage{alone}) <= c.terms.Signable {
+	if c.terms.Limit([]Passage{alone}, nil) <= c.terms.Signable {
 		return
 	}
 	way := slices.IndexFunc(c.squeezes, func(s squeeze) bool {

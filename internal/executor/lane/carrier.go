@@ -201,13 +201,13 @@ func (c *carrying) admits(p *check.Passage) bool {
 // add makes a carrier of as many of some members as max_gas allows, and the lane can pay for. The rest return to the queue.
 func (c *carrying) add(members []check.Passage) {
 	for ; len(members) > 0; members = members[:len(members)/2] {
-		for len(members) > 1 && c.terms.Limit(members) > c.terms.Signable {
+		for len(members) > 1 && c.terms.Limit(members, nil) > c.terms.Signable {
 			members = members[:len(members)-1]
 		}
 		tx, nextTicket, delay := c.build(members)
 		if delay == nil {
 			c.txs, c.ticket, c.funds = append(c.txs, tx), nextTicket, less(c.funds, c.cost(order.Tx{Call: tx.Call, Fees: tx.Fees}))
-			c.intake.usualCost, c.intake.usualGas = tx.Fees.Gas*tx.Fees.Cap+c.cfg.Profile.L1FeeReserve, c.terms.Limit(members[:1])
+			c.intake.usualCost, c.intake.usualGas = tx.Fees.Gas*tx.Fees.Cap+c.cfg.Profile.L1FeeReserve, c.terms.Limit(members[:1], nil)
 			c.guarding.noteUses(members)
 			return
 		}
@@ -232,7 +232,7 @@ func (c *carrying) build(members []check.Passage) (tx wire.Unsigned, nextTicket 
 	if err != nil {
 		return tx, nextTicket, &slot.Delay{Detail: err.Error()}
 	}
-	gas, funds := min(terms.Limit(members), terms.Signable), c.funds // Only its slack for members that were left out can be over.
+	gas, funds := min(terms.Limit(members, call.Data), terms.Signable), c.funds // Only its slack for members that were left out can be over.
 	if len(c.slots)+len(c.txs) > 0 {
 		funds = less(funds, c.forBumps())
 	}

@@ -48,7 +48,7 @@ func TestEnforcedConditionsChangeNothingOfWhatIsSignedButItsRaises(t *testing.T)
 		}
 		alike := func(with, without wire.Unsigned) bool {
 			const threeViews = 20_000
-			carrier, gas := must.Get(guards.DecodeCarrier(with.Call.Data)), with.Fees.Gas-without.Fees.Gas
+			carrier, gas := must.Get(guards.DecodeCarrier(with.Call.Data)), max(with.Fees.Gas, without.Fees.Gas)-min(with.Fees.Gas, without.Fees.Gas)
 			for i, m := range without.Manifest.Members {
 				more := with.Manifest.Members[i].Raise - m.Raise
 				if carrier.Members[i].Call.Gas -= more; more > threeViews {
