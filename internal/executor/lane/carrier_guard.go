@@ -28,6 +28,8 @@ type guarding struct {
 	usualUse, usualAlone uint64
 	// refusesRefund means that the key has been seen to, and not seen to take one since.
 	refusesRefund bool
+	// probed means that the verified guard has answered the last probe. It answers only a keeper, and its code cannot change, so the next read is of no more.
+	probed bool
 	// read, unless zero, is the ID of the read that is out. The next begins at readAt.
 	read   uint64
 	readAt time.Duration
@@ -59,13 +61,17 @@ func (l *Lane) stepGuard() {
 	if !l.state.Balance.IsZero() { // Otherwise nodes refuse the call. Each check of a carrier with a value tries a refund too.
 		refund.Value.SetOne()
 	}
-	g.read = l.nextID()
-	l.world.Read(g.read, l.head.BlockRef, []chain.Query{
-		{Kind: chain.Codeless, Call: order.Call{To: g.address}, Guard: g.address},
-		{Kind: chain.Call, Call: order.Call{To: g.address, Data: guards.IsKeeper(l.state.ID.Signer)}},
+	queries := []chain.Query{
 		{Kind: chain.SlotPrice},
 		{Kind: chain.Call, From: l.state.ID.Signer, Call: refund, Gas: guards.LeastProbeGas, NeedsCap: l.cfg.Policy.NeedsCap(l.head.GasLimit)},
-	})
+		{Kind: chain.Codeless, Call: order.Call{To: g.address}, Guard: g.address},
+		{Kind: chain.Call, Call: order.Call{To: g.address, Data: guards.IsKeeper(l.state.ID.Signer)}},
+	}
+	if g.probed = g.probed && g.isRoutine(); g.probed {
+		queries = queries[:2]
+	}
+	g.read = l.nextID()
+	l.world.Read(g.read, l.head.BlockRef, queries)
 }
 
 // noteGuard takes the answers to any read, and reports whether they were stepGuard's. Silence changes nothing that is known.
@@ -74,15 +80,23 @@ func (l *Lane) noteGuard(id uint64, answers []chain.Answer) bool {
 	if id != g.read {
 		return false
 	}
-	code, keeper, refund := &answers[0], &answers[1], &answers[3]
-	l.noteSlotPrice(&answers[2], l.now)
+	l.noteSlotPrice(&answers[0], l.now)
+	refund, brief := &answers[1], g.probed
+	g.read, g.probed = 0, settled(refund) && guards.ProbeOutcome(refund.Data) == guards.NoCode
+	if brief {
+		if g.readAt = l.now; g.probed {
+			g.readAt += relearnAfter
+		}
+		return true
+	}
+	code, keeper := &answers[2], &answers[3]
 	wrong := func(format string, args ...any) {
 		g.verified, g.trouble, g.readAt = common.Address{}, fmt.Sprintf(format, args...), l.now+wrongGuardRetry
 	}
 	if g.retry = min(2*g.retry, l.unpaidPeriod()); g.retry == 0 || l.world.OrderTime() == 0 || settled(code) && settled(keeper) {
 		g.retry = guardRetry
 	}
-	switch g.read, g.readAt = 0, l.now+g.retry; {
+	switch g.readAt = l.now + g.retry; {
 	case !settled(code):
 	case !code.Number.IsZero():
 		wrong("there is no code at the guard's address, %s", g.address)

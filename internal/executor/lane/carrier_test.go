@@ -302,6 +302,22 @@ func TestAMemberThatBurnsAllTheGasInATrialLeavesTheOthersInLine(t *testing.T) {
 	}
 }
 
+func TestASoundGuardIsOnlyProbedUntilThatFails(t *testing.T) {
+	r, codeReads := newGuardRig(t), 0
+	r.alter = func(q *chain.Query, a *chain.Answer) {
+		if r.answer(q, a); q.Kind == chain.Codeless && q.Call.To == r.guard {
+			codeReads++
+		}
+	}
+	if r.run(2 * relearnAfter); codeReads != 0 || r.ready.Guard != r.guard {
+		t.Fatalf("it has read the code %d times, and says %+v", codeReads, r.ready)
+	}
+	r.evm.SetState(r.guard, guards.KeeperSlot(r.keeper), common.Hash{})
+	if r.run(relearnAfter + time.Second); !strings.Contains(r.ready.GuardTrouble, "no keeper") {
+		t.Errorf("off the list, it says %+v", r.ready)
+	}
+}
+
 func TestNothingGoesToAGuardThatIsNotVerified(t *testing.T) {
 	r := newGuardRig(t)
 	sound := r.guard
