@@ -6,7 +6,7 @@ import "github.com/ethereum/go-ethereum/params"
 // See journal/bug-231-two-tries-one-max-fee.md.
 
 const (
-	// loneGas is ample for the guard's work outside a member's record, and leastTicketGas is the price of a ticket in a new word.
+	// loneGas is ample for the guard's work outside a member's record, with the opener and its bytes, and leastTicketGas is the price of a ticket in a new word.
 	loneGas        = 12_000
 	leastTicketGas = params.SstoreSetGas + params.ColdSloadCostEIP2929
 	// LeastOverhead is no more than any member's Overhead.

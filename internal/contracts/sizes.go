@@ -2,7 +2,8 @@ package contracts
 
 // The most bytes of a carrier without members, and of a member, a condition and an update beside their calls' data.
 const (
-	CarrierBytes   = 13 + len(opener)
+	CarrierBytes   = 13 + OpenerBytes
+	OpenerBytes    = len(opener)
 	MemberBytes    = 151
 	ConditionBytes = 71
 	UpdateBytes    = 48

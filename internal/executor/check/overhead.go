@@ -11,7 +11,7 @@ import (
 func (c *Carriage) Overhead(p *Passage) (overhead order.Overhead, bytes int) {
 	bytes = contracts.CarrierBytes + p.size()
 	size := uint64(bytes)
-	gas := p.member.Overhead(c.Manifest.Reserve, p.Uses, p.Spec.OCO != "") + size*params.TxDataNonZeroGasEIP2028
+	gas := p.member.Overhead(c.Manifest.Reserve, p.Uses, p.Spec.OCO != "") + uint64(bytes-contracts.OpenerBytes)*params.TxDataNonZeroGasEIP2028
 	for _, supply := range p.supplies {
 		if supply.Update != nil {
 			used := p.updateGas[supply.Feed]
