@@ -11,8 +11,8 @@ import (
 // It settles where batches take half-way between their least time and max_check_age. See journal/pacing-carriers.md.
 
 const (
-	// A window begins at about four carriers that each run twice. It is never under leastGasWindow.
-	firstGasWindow, leastGasWindow = 64e6, 40e6
+	// A window begins at about four carriers' checks. It is never under leastGasWindow.
+	firstGasWindow, leastGasWindow = 96e6, 40e6
 	// gasWindowParts is into how many batches it is split at least.
 	gasWindowParts = 8
 	// coldCost is about how many times its gas in a carrier a member takes alone.
