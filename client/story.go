@@ -25,8 +25,8 @@ type Story struct {
 
 // Wait is how long an order has waited for one cause.
 type Wait struct {
-	// Cause is "pause", "suspension", "policy", "sibling", "failing_check", "trigger", "source", "endpoints", "quota", "fees", "funds", "no_lane",
-	// "no_verdict", "room", "signing", "stuck_lane", "block", "earlier_try", "reorg" or "unknown". Expect others.
+	// Cause is "pause", "suspension", "policy", "sibling", "failing_check", "trigger", "unread", "source", "endpoints", "quota", "fees", "funds",
+	// "no_lane", "no_verdict", "room", "signing", "stuck_lane", "block", "earlier_try", "reorg" or "unknown". Expect others.
 	Cause string `json:"cause"`
 	MS    int64  `json:"ms"`
 }

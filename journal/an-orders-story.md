@@ -34,6 +34,8 @@ These were weighed on paper. Only the chosen one was built.
 - **An order that is checked before it is saved** counted its waits from before it was due, and so blamed a pause for 200 ms too much. One seed in 500 showed it.
 - **A stop that fired soon after an outage** blamed that, even if it had been accepted or read since. Trying each cause by hand showed it.
 
+An independent tester then found [six more](bug-716-stories-that-named-a-wrong-cause.md).
+
 ## A trigger's last reading
 
 The leader hears only of calls that are near or true. Telling it of 100,000 more every 6 s would cost its lock, and a live call for each read would spend the quota and might differ from what the follower sees.

@@ -29,7 +29,7 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [A refused order's 30 s](bug-591-elections-prolong-a-refused-order.md) | `LastCheck.RefusedSince` | `Ruling.RefusedSince` |
 | [Conditions that the venue enforces](enforced-conditions.md) | `Condition.Enforced`, which is part of the order's content, and `Manifest.EnforcedReading`. `Record.Condition` counts among those that were carried. | `Manifest.EnforcedGas` |
 | [Watches](watches-in-the-ledger.md) | Table `n`: each definition with its generation and cursor, and each subject with its last answer's digest, its open runs and its pause. A run is an ordinary order under a reserved tag. | `Op.Watch` defines or removes. `Op.Resolved` has the follower's epoch, the answers and the new cursor. |
-| [An order's story](an-orders-story.md) | `Order.Story` | `Op.Holdups` beside a write, a ruling or an observation, or alone for orders that expired or were cancelled. `Reading.Age`. |
+| [An order's story](an-orders-story.md) | `Order.Story`, `chainRecord.ObservedAt` | `Op.Holdups` beside a write, a ruling or an observation, or alone for orders that expired or were cancelled. `Reading.Age`. |
 | [The end of a stall](end-of-a-stall.md) | `meta.SettleAt` | None |
 | [Suspensions](suspensions.md) | `meta.Suspensions`, of which each shard has its own copy, and `Order.Rehearsal` | `Op.Suspend`, `Op.Lift` and `Op.Rehearsed` |
 | [Retention](retention.md) | Table `O`, whose row takes the place of a shrunk order's in `o`. `meta.Shrunk` and `LastShrunk`, `laneRecord.ShrunkTo`. | `Op.Shrink` names each order with a sum of what the archive has. |

@@ -51,6 +51,7 @@ const (
 	BySibling
 	ByFailingCheck
 	ByTrigger
+	ByUnread
 	BySource
 	ByEndpoints
 	ByQuota
@@ -70,7 +71,7 @@ const (
 )
 
 var causeNames = [Causes]string{
-	"", "pause", "suspension", "policy", "sibling", "failing_check", "trigger", "source", "endpoints", "quota", "fees", "funds", "no_lane",
+	"", "pause", "suspension", "policy", "sibling", "failing_check", "trigger", "unread", "source", "endpoints", "quota", "fees", "funds", "no_lane",
 	"no_verdict", "room", "signing", "stuck_lane", "block", "earlier_try", "reorg", "unknown",
 }
 

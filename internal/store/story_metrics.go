@@ -19,7 +19,7 @@ type stopMetrics struct {
 func newStopMetrics(registry prometheus.Registerer) stopMetrics {
 	m := stopMetrics{
 		wait: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "kestrel_stop_wait_seconds", Help: "From a stop's firing to the block in which it succeeded, less any time for which its trigger was false again.",
+			Name: "kestrel_stop_wait_seconds", Help: "From a stop's firing to the block in which it succeeded, less any time for which its trigger was false again, and plus any for which it had gone unread just before.",
 			Buckets: []float64{0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 10, 12, 15, 20, 30, 45, 60, 90, 120, 300, 900, 3600},
 		}, []string{"chain"}),
 		causes: prometheus.NewCounterVec(prometheus.CounterOpts{
@@ -60,6 +60,10 @@ func (m stopMetrics) count(changes []ledger.Change) {
 			byChain[o.Spec.ChainID] = of
 		}
 		var total time.Duration
+		if fired := o.Story.Fired; fired != nil {
+			total = time.Duration(fired.Unread) * time.Millisecond
+			of.all[order.ByUnread] += total
+		}
 		for cause, wait := range o.Story.Waits.All {
 			if cause != order.ByTrigger {
 				total, of.all[cause] = total+wait, of.all[cause]+wait

@@ -213,7 +213,7 @@ export interface Failure {
  */
 export interface Wait {
   /**
-   * `cause` is "pause", "suspension", "policy", "sibling", "failing_check", "trigger", "source", "endpoints", "quota", "fees", "funds", "no_lane", "no_verdict", "room", "signing", "stuck_lane", "block", "earlier_try", "reorg" or "unknown". Expect others.
+   * `cause` is "pause", "suspension", "policy", "sibling", "failing_check", "trigger", "unread", "source", "endpoints", "quota", "fees", "funds", "no_lane", "no_verdict", "room", "signing", "stuck_lane", "block", "earlier_try", "reorg" or "unknown". Expect others.
    */
   cause: string;
   ms: number;

@@ -17,6 +17,7 @@ var causeNotes = map[string]string{
 	"sibling":       "another order of its tag had the turn",
 	"failing_check": "its check failed",
 	"trigger":       "it rested again, until its trigger or its time came",
+	"unread":        "an outage kept its trigger or its check from being read",
 	"source":        "its source or its watch's resolver gave no answer",
 	"endpoints":     "the RPC endpoints were down or behind",
 	"quota":         "the RPC endpoints' quotas, stated or learnt, were used up",

@@ -173,6 +173,8 @@ func (k *checker) auditWaits(o *order.Order) {
 			possible = slices.ContainsFunc(c.nodes, func(n *node) bool { return n.quota != nil })
 		case order.BySource:
 			possible = order.IsRunKey(o.Spec.Key) || everHad(func(o *order.Order) bool { return o.Spec.Fetches() })
+		case order.ByUnread:
+			possible = s.Fired != nil
 		case order.ByTrigger:
 			possible = everHad(func(o *order.Order) bool { return o.Spec.Trigger != nil || o.Spec.NotBefore != 0 })
 		case order.ByEarlierTry:

@@ -140,7 +140,7 @@ func (l *Leader) proposeWake(c *chainState) {
 		wake.Orders[i] = ledger.Woken{Order: o.ID, Revision: o.Spec.Revision}
 	}
 	s.waking = true
-	l.propose(ledger.Op{Wake: wake}, func(ledger.Outcome) {
+	l.propose(ledger.Op{Wake: wake, Holdups: l.holdupsOfWake(c)}, func(ledger.Outcome) {
 		s.waking = false
 		for _, id := range unsiftable {
 			l.schedule.SpareSift(id)

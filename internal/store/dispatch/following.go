@@ -108,7 +108,7 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 	ruled.Debt = c.queue.DebtAfter(seen.Loads)
 	l.ledger.Arm(seen.ChainID, seen.At.Number)
 	ruled.Readings, ruled.Book = l.ledger.Firing(seen.ChainID, seen.Readings), wire.BookReport{}
-	l.noteReadings(c, seen.Readings, ruled.Readings)
+	l.noteReadings(c, seen, ruled.Readings)
 	ops, propose := observationOps(ruled), l.propose
 	if l.mayLackReceipts(c) || l.repeatsDisproved(c, seen) || slices.ContainsFunc(ops, func(op ledger.Op) bool { return op.Msgsize() > maxObservationBytes }) {
 		l.tellFollower(c, ledger.Followed{Next: c.state.Cursor.Number + 1, Stopped: true})

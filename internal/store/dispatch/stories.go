@@ -3,9 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"slices"
-	"time"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -18,22 +15,9 @@ import (
 const (
 	// maxSpells bounds those that a lane keeps. The oldest are merged, and their cause is lost.
 	maxSpells = 32
-	// Triggers count as unread after leastUnread, and two blocks. The sweep has reached them all unreadLasts after that has ended.
-	leastUnread, unreadLasts = 5 * time.Second, 10 * time.Second
 	// maxUntold is how many timesheets one operation takes by themselves.
 	maxUntold = 2048
 )
-
-// lull finds the times in which none of a chain's triggers was read.
-type lull struct {
-	readAt time.Duration
-	// The last such time was from and to these. readSince has the calls that have been read since, and is nil after unreadLasts.
-	from, to  order.Time
-	endedAt   time.Duration
-	readSince map[common.Hash]bool
-	// delayed means that the stops which are being fired had not been read since.
-	delayed bool
-}
 
 var healthCauses = map[wire.Health]order.Cause{
 	wire.Halted: order.ByPause, wire.Paused: order.ByPause, wire.Draining: order.ByPause,
@@ -64,9 +48,6 @@ func (l *Leader) reviewWaits() {
 			all = order.ByNoLane
 		}
 		l.schedule.HeldUp(c.queue, all, l.isRationed(c, quota.Check, quota.Urgent, quota.Send), func(ln *order.Lane) order.Cause { return l.lanes[ln.ID].heldBy }, l.now)
-		if c.lull.readAt == 0 || l.ledger.Watched(c.state.ID) == 0 {
-			c.lull.readAt = l.now.Monotonic
-		}
 	}
 	if untold := l.schedule.Untold(maxUntold); len(untold) > 0 {
 		l.propose(ledger.Op{Holdups: &ledger.Holdups{Orders: untold}}, func(ledger.Outcome) {})
@@ -117,6 +98,10 @@ func (l *Leader) noteSpell(ln *laneState, ofChain order.Cause) {
 	switch {
 	case last == 0: // Its slots are from an earlier term.
 		cause = order.ByUnknown
+	case cause != 0 && isPaused(ln): // Its calls are not sent again, so it cannot tell that a trouble has passed.
+		cause = order.ByPause
+	case cause == order.ByStuckLane && l.isUnderpriced(ln):
+		cause = order.ByFees
 	case (cause == 0 || cause == order.ByStuckLane) && ln.chain.queue.OnlyUrgent:
 		cause = order.ByQuota
 	}
@@ -136,6 +121,17 @@ func (l *Leader) noteSpell(ln *laneState, ofChain order.Cause) {
 		}
 		ln.spells = append(ln.spells, ledger.Spell{Signer: ln.id.Signer, Cause: cause, From: last, To: now})
 	}
+}
+
+func isPaused(ln *laneState) bool {
+	mode := modeHealth(ln.state.Halt, ln.state.ModeOn(ln.chain.state))
+	return mode == wire.Paused || mode == wire.Halted
+}
+
+// isUnderpriced reports whether a lane's first unmined slot offers less than the base fee, as when its order's max_fee allows no more.
+func (l *Leader) isUnderpriced(ln *laneState) bool {
+	first := l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined})
+	return first != nil && first.Attempts[len(first.Attempts)-1].Fees.Cap < ln.chain.state.Debt.BaseFee
 }
 
 // worthTelling returns nil unless there is something to tell, and a ledger to take it.
@@ -194,27 +190,6 @@ func (l *Leader) holdupsOfChain(c *chainState) *ledger.Holdups {
 		t.UnreadFrom, t.UnreadTo = c.lull.from, c.lull.to
 	}
 	return l.worthTelling(t)
-}
-
-// noteReadings takes an observation's, and those of them that fire stops.
-func (l *Leader) noteReadings(c *chainState, all, firing []wire.Reading) {
-	u, now := &c.lull, l.now.Monotonic
-	if len(all) == 0 {
-		return
-	}
-	if gap := now - u.readAt; u.readAt != 0 && gap > max(leastUnread, 2*c.profile.BlockTime) {
-		u.from, u.to, u.endedAt, u.readSince = l.now.Wall.Add(-gap), l.now.Wall, now, map[common.Hash]bool{}
-	} else if now-u.endedAt > unreadLasts {
-		u.readSince = nil
-	}
-	u.readAt, u.delayed = now, u.delayed && c.firing.proposed
-	if u.readSince == nil {
-		return
-	}
-	u.delayed = u.delayed || slices.ContainsFunc(firing, func(r wire.Reading) bool { return !u.readSince[r.Probe] })
-	for i := range all {
-		u.readSince[all[i].Probe] = true
-	}
 }
 
 // withPresentWait returns an order whose story runs up to now.

@@ -114,7 +114,7 @@ type Holdups struct {
 	Orders []Waited
 	// Spells are those of the operation's chain.
 	Spells []Spell
-	// None of that chain's triggers was read from UnreadFrom to UnreadTo, and the operation fires stops at their first reading since.
+	// None of that chain's triggers was read from UnreadFrom to UnreadTo, and the operation fires or wakes stops at their first reading since.
 	UnreadFrom, UnreadTo order.Time
 }
 

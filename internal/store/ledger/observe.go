@@ -76,6 +76,9 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	if l.version >= 4 && seen.Debt != nil {
 		c.Debt = *seen.Debt
 	}
+	if l.version >= order.StoriesFrom {
+		c.ObservedAt = l.now
+	}
 	followed := l.believe(c, seen)
 	l.endAdoptedAgain(c)
 	l.reviewDoubts(c)
@@ -265,8 +268,8 @@ func (l *Ledger) take(c *chain, b *wire.Block, uses []use) {
 		c.takingAgreed = b.Ref
 		defer func() { c.takingAgreed = order.BlockRef{} }()
 	}
-	l.telling.takeFor(b)
-	defer l.telling.takeFor(nil)
+	l.telling.taking = b
+	defer func() { l.telling.taking = nil }()
 	var outside []*wire.Receipt
 	adopted := l.adoptedHashes(c)
 	for _, u := range uses {

@@ -767,8 +767,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 26
-	o = append(o, 0xdc, 0x0, 0x1a)
+	// array header, size 27
+	o = append(o, 0xdc, 0x0, 0x1b)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -847,6 +847,11 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.FoundInRestart)
 	o = msgp.AppendBool(o, z.CaughtUp)
 	o = msgp.AppendBool(o, z.Interrupted)
+	o, err = z.ObservedAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ObservedAt")
+		return
+	}
 	return
 }
 
@@ -1132,6 +1137,14 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.ObservedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ObservedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1158,7 +1171,7 @@ func (z *chainRecord) Msgsize() (s int) {
 	for za0003 := range z.Unjudged {
 		s += z.Unjudged[za0003].Msgsize()
 	}
-	s += z.LostHistory.Msgsize() + msgp.Uint64Size + z.BeforeRestart.Msgsize() + z.FencePassedAt.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
+	s += z.LostHistory.Msgsize() + msgp.Uint64Size + z.BeforeRestart.Msgsize() + z.FencePassedAt.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.ObservedAt.Msgsize()
 	return
 }
 

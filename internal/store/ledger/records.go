@@ -107,6 +107,8 @@ type chainRecord struct {
 	// CaughtUp means that it has been compared since the recovery began, and Interrupted that every store has restarted since
 	// then. Both count from version 7.
 	CaughtUp, Interrupted bool
+	// ObservedAt tells the next leader how long an outage has been. It is kept from version 8.
+	ObservedAt order.Time
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.

@@ -18,9 +18,8 @@ type telling struct {
 	// ruled is the order whose failed check is being applied, and fired the reading that is.
 	ruled order.ID
 	fired *order.Firing
-	// taking means that a block's receipts are. It was made before madeBy, unless that is zero.
-	taking bool
-	madeBy order.Time
+	// taking is the block whose receipts are, or nil.
+	taking *wire.Block
 	// explained, unless nil, replaces the story.
 	explained *order.Story
 }
@@ -61,9 +60,12 @@ func (l *Ledger) storyAfter(old, fresh *order.Order) *order.Story {
 		return nil
 	}
 	next := chapter{from: story, until: l.now, rest: was}
-	next.from.Included = moved && t.taking && fresh.Adoption == nil
-	if next.from.Included && fresh.HasSlot() && t.madeBy >= fresh.Attempts[0].At { // An earlier timestamp is wrong.
-		if next.until = min(l.now, t.madeBy); story.Until() > next.until { // It was given up after its block was made, and before that was seen.
+	var madeBy order.Time
+	if next.from.Included = moved && fresh.Adoption == nil; next.from.Included {
+		madeBy, next.from.Included = l.madeBy(fresh)
+	}
+	if next.from.Included && fresh.HasSlot() && madeBy >= fresh.Attempts[0].At { // An earlier timestamp is wrong.
+		if next.until = min(l.now, madeBy); story.Until() > next.until { // It was given up after its block was made, or a later try has hidden that.
 			next.from.Cut(next.until)
 		}
 	}
@@ -76,6 +78,10 @@ func (l *Ledger) storyAfter(old, fresh *order.Order) *order.Story {
 		l.leaveQueue(&next, fresh)
 	case order.ByBlock:
 		next.known = During(t.Spells, old.Signer, story.Until(), next.until)
+	case order.ByTrigger, order.ByFailingCheck:
+		if t.UnreadTo != 0 && fresh.State == order.Queued {
+			next.known = During([]Spell{{Cause: order.ByUnread, From: t.UnreadFrom, To: t.UnreadTo}}, common.Address{}, story.Until(), next.until)
+		}
 	default:
 	}
 	return l.write(next)
@@ -131,6 +137,9 @@ func During(spells []Spell, signer common.Address, from, to order.Time) order.Wa
 	return t.Pack()
 }
 
+// ObservedAt returns when a chain's follower was last heard, or zero if that is not known.
+func (l *Ledger) ObservedAt(chainID uint64) order.Time { return l.chains[chainID].ObservedAt }
+
 // fireAs queues a stop that a reading has fired. The reading's block may be past the cursor, or before it.
 func (l *Ledger) fireAs(o *order.Order, reading *wire.Reading, at, cursor uint64) {
 	fired := order.Firing{Block: at - min(reading.Age, at), Value: reading.Value, Signed: o.Spec.Trigger.Signed, Revision: o.Spec.Revision}
@@ -142,11 +151,19 @@ func (l *Ledger) fireAs(o *order.Order, reading *wire.Reading, at, cursor uint64
 	l.telling.fired = nil
 }
 
-// takeFor notes the block whose receipts are being applied, or nil.
-func (t *telling) takeFor(b *wire.Block) {
-	if t.taking, t.madeBy = b != nil, 0; b != nil && b.Time != 0 {
-		t.madeBy = order.Time(b.Time+1) * order.Time(time.Second/time.Microsecond)
+// madeBy returns the end of the second in which an order's block was made, if that is known. The block may be an earlier one than is being
+// taken, since a member's earlier try shows only once its later one is over. One that is being taken may have no timestamp.
+func (l *Ledger) madeBy(o *order.Order) (_ order.Time, known bool) {
+	var timestamp uint64
+	in := o.Inclusion.Block
+	if b := l.telling.taking; b != nil && b.Ref == in {
+		timestamp = b.Time
+	} else if b := l.chain(o.Spec.ChainID).block(in.Number); b != nil && b.Ref == in && b.Reached != 0 {
+		timestamp = b.Reached
+	} else {
+		return 0, false
 	}
+	return order.Time(timestamp+1) * order.Time(time.Second/time.Microsecond), true
 }
 
 // explainWaits takes the leader's timesheet of orders that have left the queue without its doing, as by their expiry.

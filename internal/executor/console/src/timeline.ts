@@ -12,6 +12,7 @@ const causes: Record<string, string> = {
   sibling: "another order of its tag had the turn",
   failing_check: "its check failed",
   trigger: "it was no longer due, as when the price goes back",
+  unread: "an outage kept its trigger or its check from being read",
   source: "its source or its watch's resolver gave no answer",
   endpoints: "the RPC endpoints were down or behind",
   quota: "the RPC endpoints' quotas were used up",

@@ -1,0 +1,90 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Triggers count as unread after leastUnread, and two blocks. The sweep has reached them all unreadLasts after that has ended.
+const leastUnread, unreadLasts = 5 * time.Second, 10 * time.Second
+
+// lull finds the times in which a chain went on and none of its triggers was read, for the stories of its stops.
+type lull struct {
+	// The last block that was read is readIn, and was first read at readAt. Both are unset until begun.
+	readIn uint64
+	readAt time.Duration
+	begun  bool
+	// The last such time was from and to these. readSince has the calls that have been read since, and is nil after unreadLasts.
+	from, to  order.Time
+	endedAt   time.Duration
+	readSince map[common.Hash]bool
+	// delayed means that the stops which are being fired had not been read since.
+	delayed bool
+}
+
+// lullOf returns a chain's. A term's goes on from the last observation that the ledger has.
+func (l *Leader) lullOf(c *chainState) *lull {
+	u := &c.lull
+	if !u.begun {
+		since := l.now.Wall.Sub(cmp.Or(l.ledger.ObservedAt(c.state.ID), l.now.Wall))
+		u.begun, u.readIn, u.readAt = true, c.state.Cursor.Number, l.now.Monotonic-since
+	}
+	return u
+}
+
+// unreadBefore returns for how long none of a chain's triggers has been read before a block is, or zero if that is too short to count.
+// Nothing is missed while a chain makes no block, so it is at most the usual time of those that have come.
+func (l *Leader) unreadBefore(c *chainState, block uint64) time.Duration {
+	u := l.lullOf(c)
+	gap := l.now.Monotonic - u.readAt
+	if blocks := block - min(u.readIn, block); float64(blocks)*c.profile.BlockTime.Seconds() < gap.Seconds() {
+		gap = time.Duration(blocks) * c.profile.BlockTime
+	}
+	if gap <= max(leastUnread, 2*c.profile.BlockTime) {
+		return 0
+	}
+	return gap
+}
+
+// noteReadings takes an observation, and those of its readings that fire stops. One that leaves no call unanswered, as while all stops
+// are blocked, counts as a reading.
+func (l *Leader) noteReadings(c *chainState, seen *wire.Observation, firing []wire.Reading) {
+	u, now := l.lullOf(c), l.now.Monotonic
+	if len(seen.Readings) == 0 && (seen.At == (order.BlockRef{}) || seen.Book.Oldest > 0) {
+		return
+	}
+	if gap := l.unreadBefore(c, seen.At.Number); gap > 0 {
+		u.from, u.to, u.endedAt, u.readSince = l.now.Wall.Add(-gap), l.now.Wall, now, map[common.Hash]bool{}
+	} else if now-u.endedAt > unreadLasts {
+		u.readSince = nil
+	}
+	if seen.At.Number != u.readIn {
+		u.readIn, u.readAt = seen.At.Number, now
+	}
+	u.delayed = u.delayed && c.firing.proposed
+	if u.readSince == nil {
+		return
+	}
+	u.delayed = u.delayed || slices.ContainsFunc(firing, func(r wire.Reading) bool { return !u.readSince[r.Probe] })
+	for i := range seen.Readings {
+		u.readSince[seen.Readings[i].Probe] = true
+	}
+}
+
+// holdupsOfWake goes with an operation that queues blocked stops. Their sift may be answered before any trigger is read again.
+func (l *Leader) holdupsOfWake(c *chainState) *ledger.Holdups {
+	var t ledger.Holdups
+	if gap := l.unreadBefore(c, c.sifting.block); gap > 0 {
+		t.UnreadFrom, t.UnreadTo = l.now.Wall.Add(-gap), l.now.Wall
+	} else if l.now.Monotonic-c.lull.endedAt <= unreadLasts {
+		t.UnreadFrom, t.UnreadTo = c.lull.from, c.lull.to
+	}
+	return l.worthTelling(t)
+}
