@@ -481,3 +481,5 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [687](bug-687-a-suspension-of-nothing.md) | A suspension that could match nothing was accepted |
 | [708](bug-708-unread-archive.md) | Nothing read the archive back |
 | [709, 710](bug-709-a-recovery-moves-a-trade.md) | A restore changed the archive's accounts |
+| [716 to 719, 722, 723](bug-716-stories-that-named-a-wrong-cause.md) | An order's story named a wrong cause, or none |
+| [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |

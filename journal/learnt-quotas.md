@@ -67,6 +67,18 @@ The second row meets the target, and only moves the refusals past the time that 
 **Measured again,** after the changes for [faults at the peak](faults-at-the-peak.md), in one run each on Base. With the quotas stated, `R1` had 0.2% refused at first, and `R2` none. With none stated, `R2` had none.
 Two plain bursts of 800, a minute apart, had 88% and none. In the simulation, 12 seeds had none in either case.
 
+**A limit that ends in the midst of a backlog** never lapses, even for urgent orders. An independent tester, a model, lifted one on real processes of a busy machine, and timed a stop behind 3,000 urgent orders. Each figure is of one run.
+
+| The limit ended | The stop waited |
+|---|---|
+| There was none | 1.9 s |
+| 150 calls a second, after the backlog had drained | 1.9 and 2.4 s |
+| The same, but probably with an earlier backlog still waiting | 28 s |
+| After it had drained, and with normal orders in place of urgent ones | 37 s |
+| 30 calls a second, 15 s into the burst | 36 s |
+
+That is the slow growth at work. Nothing but a probe tells such a limit from a true one, and each probe of a true one stops signing for a moment. It was left as it is, and the manual now says so.
+
 ## The model's rig changed
 
 In the package's own model, a lane said that it was held back whenever it checked no order, even with room and nothing to do. So no limit could ever lapse there. It now says so only when it has no room, as the real endpoints do. No test's limit changed.

@@ -27,7 +27,7 @@ The first run panicked: a sift took every order for a stop.
 
 **The guide was followed** on real processes, with two shards, the guard, a watch and a scripted keeper that traded from outside. Each of 13 traders had one fill, and the watch's four stops closed.
 The other keeper also traded two stops on a wick during an outage of the endpoints. Kestrel never saw them fire, so they were in no count. The manual had offered `--cancel` as a quicker way to take over, which would have left both to trade again.
-So the guide now cancels by the other keeper's records alone, and adds the rest of an `oco` set, which Kestrel cannot know to have been won.
+So the guide now cancels by the other keeper's records alone, and adds the rest of an `oco` set, which Kestrel cannot know to have been won. With `after` and with a restore it [still traded twice](bug-720-a-takeover-that-trades-twice.md).
 
 ## Limits
 
