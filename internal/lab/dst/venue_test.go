@@ -37,6 +37,8 @@ type stop struct {
 	// accrues means that its terms change in every block, with no log. intent says what the resolver then declares.
 	accrues bool
 	intent  intent
+	// lasts, unless zero, is how many seconds after the answer's block its order expires.
+	lasts uint64
 	// flaw, unless nil, is what the resolver does in place of an answer.
 	flaw *resolver.Reply
 }
@@ -131,8 +133,8 @@ type owed struct {
 	id, version uint64
 	stop
 	// by is the resolver, each of which writes its calls differently.
-	by       byte
-	interest uint64
+	by                  byte
+	interest, expiresAt uint64
 }
 
 // tradeName is the start of the label of each call that makes a version's trade.
@@ -175,7 +177,7 @@ func (v *venue) owedAt(b *block, id uint64, by common.Address) owed {
 	}
 	for made := range s.trades {
 		if version := uint64(s.opening*versionsPerOpening + made); s.oblivious || s.flaw != nil || v.tradesBy(b)[tradeName(id, version)] == 0 {
-			return owed{id, version, s, by[0], interest}
+			return owed{id, version, s, by[0], interest, min(s.lasts, 1) * (b.Time + s.lasts)}
 		}
 	}
 	return owed{}
@@ -219,7 +221,7 @@ func (v *venue) encode(o owed) resolver.Reply {
 		return *o.flaw
 	}
 	if _, known := v.encoded[o]; !known {
-		answer := stops.Order{To: exchange, Data: o.call().Data, Intent: stops.Word([...]uint64{wholeIntent: 1 + uint64(o.edits), falseIntent: 1}[o.intent])}
+		answer := stops.Order{To: exchange, Data: o.call().Data, ExpiresAt: o.expiresAt, Intent: stops.Word([...]uint64{wholeIntent: 1 + uint64(o.edits), falseIntent: 1}[o.intent])}
 		if c := o.trigger(); c != nil {
 			answer.Trigger = stops.Condition{To: c.Probe.To, Data: c.Probe.Data, Op: uint8(c.Op), Signed: c.Signed, Value: c.Value.ToBig()}
 		}

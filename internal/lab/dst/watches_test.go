@@ -189,6 +189,7 @@ func (w *world) tradeOnChain() {
 		s = stop{opening: w.labels, trades: pick(w, 1, 1, 3), below: near, dueAtOnce: w.chance(0.2), oblivious: w.chance(0.15)}
 		if w.chance(0.25) {
 			s.accrues, s.intent = true, pick(w, noIntent, wholeIntent, wholeIntent)
+			s.lasts = uint64(s.opening%2) * 40
 		}
 	case w.chance(0.3):
 		s.trades = 0
@@ -377,6 +378,21 @@ func TestAStopWhoseTermsChangeInEveryBlockTrades(t *testing.T) {
 		w.run(3 * time.Second)
 		v.chain.price = -5
 		require(w.until(4*blockTime, func() bool { return len(v.tradesBy(v.chain.head)) == 1 }), "it has not traded:%s", lazy(w.describe))
+	})
+}
+
+// Bug 724.
+func TestAStopWhoseDeadlineMovesKeepsItsOneRun(t *testing.T) {
+	watchedScenario(t, func(w *world, v *venue) {
+		w.putStop(0, stop{opening: 1, trades: 1, below: -5, lasts: 20})
+		w.run(25 * time.Second)
+		w.leader().powerOff()
+		w.run(45 * time.Second)
+		w.startAll()
+		v.chain.price = -5
+		require(w.until(4*blockTime, func() bool { return len(v.tradesBy(v.chain.head)) == 1 }), "it has not traded:%s", lazy(w.describe))
+		runs := slices.DeleteFunc(slices.Clone(w.checker.records), (*record).isClients)
+		require(len(runs) == 1 && runs[0].order().Spec.Revision < 10, "it has had %d runs, and the first %d revisions", len(runs), runs[0].order().Spec.Revision)
 	})
 }
 

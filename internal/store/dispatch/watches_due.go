@@ -41,7 +41,8 @@ type agenda struct {
 	restsOn     map[order.BlockRef]*rest
 	restsCursor order.BlockRef
 	restsAt     time.Duration
-	pauses      *btree.BTreeG[pause]
+	// pauses has when subjects that are not armed are asked about, and renewals the same for those whose runs would expire.
+	pauses, renewals *btree.BTreeG[pause]
 	// walked is the last subject that the walk has reached. The first walk finds what an earlier leader knew, and the rest are the slow round.
 	walked     order.Subject
 	isFirst    bool
@@ -71,7 +72,10 @@ func newAgenda(now time.Duration) agenda {
 	before := func(a, b pause) bool {
 		return cmp.Or(cmp.Compare(a.until, b.until), cmp.Compare(a.subject, b.subject)) < 0
 	}
-	return agenda{asked: map[order.Subject]*asking{}, restsOn: map[order.BlockRef]*rest{}, pauses: ledger.NewTree(before), isFirst: true, creditedAt: now}
+	return agenda{
+		asked: map[order.Subject]*asking{}, restsOn: map[order.BlockRef]*rest{},
+		pauses: ledger.NewTree(before), renewals: ledger.NewTree(before), isFirst: true, creditedAt: now,
+	}
 }
 
 // ask lists a subject, unless as much has been asked already.
@@ -122,6 +126,7 @@ func (w *watchState) remember(s order.Subject, record *subject.Record, world sub
 	if record.State == order.Cooling {
 		w.pauses.Set(pause{record.Until, s})
 	}
+	w.planRenewal(s, record, world)
 	for block, left := range record.RestsOn {
 		if world.Final(block) && !world.Replaced(block) {
 			continue
@@ -223,6 +228,7 @@ func (l *Leader) reviewWatches() {
 		w.askAgain(now)
 		w.reviewRests(world, now)
 		w.endPauses(l.now.Wall)
+		w.renew(world, l.now.Wall)
 		w.walk(world, now)
 	}
 	l.warnOfWatches()

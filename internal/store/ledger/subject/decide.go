@@ -194,7 +194,11 @@ func (p *Plan) owe(on Occasion, world World) {
 	switch r.show(order.Armed, ""); {
 	case run.isOwedBy(&on.Answer, o) && o.Hold != order.Unreplayed:
 	case o.HasSlot() || slices.Contains(p.Cancel, o):
-		r.show(order.Outdated, "its run was signed before the terms changed; if they move by themselves, the resolver should give an intent")
+		detail := "its run was signed before the terms changed"
+		if on.Intent == (common.Hash{}) {
+			detail += "; if they move by themselves, the resolver should give an intent"
+		}
+		r.show(order.Outdated, detail)
 	default:
 		p.Action, p.Run = Revise, o
 	}
