@@ -110,22 +110,14 @@ func (l *chainLink) serve(ctx context.Context, ask *watch.Ask) (result watch.Res
 	return result
 }
 
-// preview reads what a definition would make of real subjects. It refuses one whose contract or resolver has no code.
+// preview reads what a definition would make of real subjects.
 func (e *executor) preview(ctx context.Context, w *order.Watch, known []order.Subject, most int) (watch.Sample, error) {
 	link := e.chains[w.ChainID]
 	if link == nil {
 		return watch.Sample{}, fmt.Errorf("chain %d is not configured", w.ChainID)
 	}
-	if head, current := link.Current(); current {
-		queries := []chain.Query{{Kind: chain.Codeless, Call: order.Call{To: w.Contract}}, {Kind: chain.Codeless, Call: order.Call{To: w.Resolver}}}
-		for i, answer := range link.Read(ctx, head.BlockRef, queries) {
-			if answer.Status == chain.Answered && !answer.Number.IsZero() {
-				return watch.Sample{}, fmt.Errorf("%w: the %s %s has no code on chain %d", api.ErrUnfitWatch, [...]string{"contract", "resolver"}[i], queries[i].Call.To, w.ChainID)
-			}
-		}
-	}
 	sample, err := watch.Preview(previewSource{ctx, e, link}, w, known, most)
-	if errors.Is(err, watch.ErrMisdeclared) {
+	if errors.Is(err, watch.ErrMisdeclared) || errors.Is(err, watch.ErrNoCode) {
 		err = fmt.Errorf("%w: %w", api.ErrUnfitWatch, err)
 	}
 	return sample, err
@@ -139,6 +131,11 @@ type previewSource struct {
 
 func (s previewSource) View() watch.View   { return s.link.view() }
 func (s previewSource) Now() time.Duration { return s.executor.now() }
+
+func (s previewSource) LacksCode(at order.BlockRef, address common.Address) bool {
+	answer := s.link.Read(s.ctx, at, []chain.Query{{Kind: chain.Codeless, Call: order.Call{To: address}}})[0]
+	return answer.Status == chain.Answered && !answer.Number.IsZero()
+}
 
 func (s previewSource) Serve(asks []*watch.Ask) ([]watch.Result, error) {
 	results := make([]watch.Result, len(asks))

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -17,10 +19,18 @@ const (
 	previewSearch           = 4 * time.Second
 )
 
+// codeWait is how long a preview waits for a block that has a contract. Whoever has just deployed it may have seen that block first.
+const codeWait = 2 * time.Second
+
+// ErrNoCode is a preview's verdict on a contract or a resolver.
+var ErrNoCode = errors.New("has no code")
+
 // Source is a chain, as a preview reads it.
 type Source interface {
 	View() View
 	Now() time.Duration
+	// LacksCode is false if that is not known.
+	LacksCode(at order.BlockRef, address common.Address) bool
 	// Serve makes some calls at once, and waits for them. With none it waits for Poll. It fails once the preview is no longer wanted.
 	Serve(asks []*Ask) ([]Result, error)
 }
@@ -35,6 +45,9 @@ type Sample struct {
 
 // Preview resolves some known subjects, and up to so many more that the newest logs name, of any shard.
 func Preview(source Source, definition *order.Watch, known []order.Subject, most int) (sample Sample, err error) {
+	if err := awaitCode(source, definition); err != nil {
+		return sample, err
+	}
 	found := search{definition: definition, subjects: slices.Clone(known), most: len(known) + most}
 	if most > 0 {
 		found.unseen = slices.Clone(definition.Events)
@@ -76,6 +89,30 @@ func Preview(source Source, definition *order.Watch, known []order.Subject, most
 		sample.Answers = append(sample.Answers, heard[subject])
 	}
 	return sample, nil
+}
+
+func awaitCode(source Source, w *order.Watch) error {
+	deadline := source.Now() + codeWait
+	for i, address := range [...]common.Address{w.Contract, w.Resolver} {
+		for lacking := (order.BlockRef{}); ; {
+			if head := source.View().Head.BlockRef; head != lacking && head != (order.BlockRef{}) {
+				if !source.LacksCode(head, address) {
+					break
+				}
+				lacking = head
+			}
+			if lacking == (order.BlockRef{}) { // The search says that there is no block.
+				return nil
+			}
+			if source.Now() >= deadline {
+				return fmt.Errorf("the %s %s %w on chain %d", [...]string{"contract", "resolver"}[i], address, ErrNoCode, w.ChainID)
+			}
+			if _, err := source.Serve(nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // search looks back through the logs until it has so many subjects, and has seen each event.

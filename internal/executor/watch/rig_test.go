@@ -161,6 +161,8 @@ func (r *rig) View() watch.View {
 
 func (r *rig) Now() time.Duration { return r.now }
 
+func (r *rig) LacksCode(order.BlockRef, common.Address) bool { return false }
+
 func (r *rig) Serve(asks []*watch.Ask) (results []watch.Result, _ error) {
 	r.now += watch.Poll
 	for _, ask := range asks {

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/executor/watch"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -226,5 +228,35 @@ func TestAPreviewShowsTheNewestSubjects(t *testing.T) {
 	r.nodes[1].down = true
 	if _, err := watch.Preview(r, definition, nil, 1); err == nil || !strings.Contains(err.Error(), "answers are unread") {
 		t.Errorf("one endpoint alone gave %v", err)
+	}
+}
+
+// deploying is a chain that shows the block with the resolver only at some time.
+type deploying struct {
+	*rig
+	shownAt time.Duration
+	without order.BlockRef
+}
+
+func (d deploying) View() watch.View {
+	if d.now >= d.shownAt && d.head().BlockRef == d.without {
+		d.mine()
+	}
+	return d.rig.View()
+}
+
+func (d deploying) LacksCode(at order.BlockRef, address common.Address) bool {
+	return at == d.without && address == definition.Resolver
+}
+
+// Bug 725.
+func TestAPreviewWaitsAMomentForTheBlockThatDeployedItsResolver(t *testing.T) {
+	for lag, want := range map[time.Duration]error{time.Second: nil, time.Minute: watch.ErrNoCode} {
+		r := newRig(t, 1)
+		r.mine(1)
+		began := r.now
+		if _, err := watch.Preview(deploying{r, began + lag, r.head().BlockRef}, definition, nil, 1); !errors.Is(err, want) || r.now > began+3*time.Second {
+			t.Errorf("with a lag of %s, got %v after %s", lag, err, r.now-began)
+		}
 	}
 }
