@@ -249,7 +249,7 @@ func (l *Leader) answersApplied(w *watchState, report *wire.Resolved) {
 			delete(w.applying, s)
 		}
 		if record := w.Subject(s); record != nil {
-			w.remember(s, record, l.ledger.World(w.chain.state.ID))
+			w.remember(s, record, l.ledger.World(w.chain.state.ID), l.now.Wall)
 		}
 		l.wakeRuns(w, s)
 	}

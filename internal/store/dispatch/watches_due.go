@@ -28,6 +28,8 @@ const (
 	restsPeriod = time.Second
 	// roomRetry is when a subject that found the shard full is resolved again.
 	roomRetry = 5 * time.Second
+	// An unresolved subject is asked about again after firstUnknownRetry, and at each unknownRetryGrowth times that age, until the slow round is as quick.
+	firstUnknownRetry, unknownRetryGrowth = 2 * time.Second, 4
 )
 
 // agenda is what a watch's follower is to be asked. A subject is in asked once, so the table of subjects bounds it.
@@ -122,10 +124,11 @@ func (w *watchState) askAgain(now time.Duration) {
 }
 
 // remember notes what would call for a subject's next answer.
-func (w *watchState) remember(s order.Subject, record *subject.Record, world subject.World) {
+func (w *watchState) remember(s order.Subject, record *subject.Record, world subject.World, now order.Time) {
 	if record.State == order.Cooling {
 		w.pauses.Set(pause{record.Until, s})
 	}
+	w.retryUnknown(s, record, now)
 	w.planRenewal(s, record, world)
 	for block, left := range record.RestsOn {
 		if world.Final(block) && !world.Replaced(block) {
@@ -185,17 +188,28 @@ func (w *watchState) retryForRoom(s order.Subject, now order.Time) {
 	}
 }
 
+// retryUnknown covers a revert that passes with no log, and a block from before the resolver was deployed.
+func (w *watchState) retryUnknown(s order.Subject, record *subject.Record, now order.Time) {
+	for age := firstUnknownRetry; record.State == order.Unresolved && age < w.Watch.Watch.Round; age *= unknownRetryGrowth {
+		if at := record.SinceAt.Add(age); at > now {
+			w.pauses.Set(pause{at, s})
+			return
+		}
+	}
+}
+
 func (w *watchState) endPauses(now order.Time) {
 	for next, ok := w.pauses.Min(); ok && next.until <= now; next, ok = w.pauses.Min() {
 		w.pauses.Delete(next)
 		if record := w.Subject(next.subject); record != nil && record.State != order.Armed {
 			w.ask(wire.Due{Subject: next.subject, Urgent: record.State == order.Cooling})
+			w.retryUnknown(next.subject, record, now)
 		}
 	}
 }
 
 // walk goes on through the subjects. The slow round is spread over the watch's Round.
-func (w *watchState) walk(world subject.World, now time.Duration) {
+func (w *watchState) walk(world subject.World, now time.Duration, wall order.Time) {
 	all := float64(w.Subjects())
 	w.credit, w.creditedAt = min(w.credit+all*float64(now-w.creditedAt)/float64(w.Watch.Watch.Round), all), now
 	if !w.isFirst && w.credit < min(all, roundBatch) {
@@ -207,7 +221,7 @@ func (w *watchState) walk(world subject.World, now time.Duration) {
 			return
 		}
 		if w.walked = s; w.isFirst {
-			w.remember(s, record, world)
+			w.remember(s, record, world, wall)
 		} else {
 			w.credit--
 		}
@@ -229,7 +243,7 @@ func (l *Leader) reviewWatches() {
 		w.reviewRests(world, now)
 		w.endPauses(l.now.Wall)
 		w.renew(world, l.now.Wall)
-		w.walk(world, now)
+		w.walk(world, now, l.now.Wall)
 	}
 	l.warnOfWatches()
 }

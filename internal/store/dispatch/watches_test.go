@@ -394,3 +394,20 @@ func TestRunsThatARivalHasTakenMakeWayAtOnce(t *testing.T) {
 		t.Errorf("%d of %d were asked for, and the orders are %v", asked, count, s.ledger.Counts())
 	}
 }
+
+// Bug 726.
+func TestAnUnresolvedSubjectIsAskedAboutAgainSoonAndThenSeldom(t *testing.T) {
+	s := newWatchedShard(t)
+	var askedIn []int
+	for second, due := 1, true; second <= 40; second++ {
+		if due { // Another reason is no cause to begin again.
+			s.resolve(wire.Answer{Subject: trader, Kind: wire.OwesUnknown, Detail: fmt.Sprint(second)})
+		}
+		if due = len(s.wait(time.Second)) > 0; due {
+			askedIn = append(askedIn, second)
+		}
+	}
+	if len(askedIn) != 3 || askedIn[0] > 3 {
+		t.Errorf("it was asked about in the seconds %v", askedIn)
+	}
+}
