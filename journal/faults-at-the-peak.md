@@ -42,7 +42,16 @@ Urgent p99 in seconds. The changes within a step were not run apart.
 | 1709442861 | Base | 2.27 | | 1.09 |
 | | Arbitrum | 0.83 | | 1.30 |
 
-The figure turns on which carriers the reorg drops, so one pair of runs says little. Each fault by itself, afterwards, in one run on Base:
+**Three of four later runs missed.** They had new seeds, and the dearer check that runs each member alone. The last two ran beside the whole test suite.
+
+| Seed | Base: urgent p99, others' | Arbitrum: the same |
+|---|---|---|
+| 777001 | **1.61**, **15.0** | 1.09, 17.3 |
+| 888002 | **1.58**, **16.4** | **1.82**, 17.3 |
+
+In those three, the slowest urgent orders were caught by the reorg, and landed 0.7 to 1.1 s after it. The others on Base had taken 12.0 to 12.2 s. With that check, two providers' gas carries about 880 orders a second.
+
+The urgent figure turns on which carriers the reorg drops, so one pair of runs says little. Each fault by itself, with all the changes above, in one run on Base:
 
 | Fault | Urgent p99 | Slowest |
 |---|---|---|
