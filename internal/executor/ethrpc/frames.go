@@ -16,13 +16,15 @@ import (
 )
 
 // The runs that check one carrier share an eth_call. The guard gets the very bytes and gas that it would in a call of its own,
-// and a venue sees the same sender, origin and price. See journal/second-guard.md.
+// and a venue sees the same sender, origin and price. See journal/provider-gas.md.
 
 const (
 	// framesGas is go-ethereum's usual cap. An endpoint that refuses or cuts so much is asked for half, which ends with each run by itself.
 	framesGas = 50_000_000
 	// framesUnit is the gas in which that is measured, and frameGas is ample for what Frames.sol spends on a run, with its bytes.
 	framesUnit, frameGas = 1_000_000, 8_000
+	// For framesTrusted after it has served such a call, an endpoint's silence says nothing of their size.
+	framesTrusted = time.Minute
 )
 
 func isFrames(q *chain.Query) bool { return q.Carrier && q.Code != nil }
@@ -139,6 +141,9 @@ func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef
 		// A gateway may fail a whole request for its overrides, in any way but these.
 		if errors.Is(err, errRateLimited) || errors.Is(err, errNoBlock) || errors.Is(ctx.Err(), context.Canceled) {
 			return answers, err
+		}
+		if !responded(err) { // It is more likely busy, and smaller calls take more gas in all.
+			began = began.Add(-framesTrusted)
 		}
 		c.locked(func(now time.Time) {
 			if failed {

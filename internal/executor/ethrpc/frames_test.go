@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"math/big"
 	"testing"
@@ -120,6 +121,22 @@ func TestRunsThatShareACallGiveTheRecordsThatEachDoesApart(t *testing.T) {
 			client.locked(func(time.Time) { most = min(client.remotes[0].Budget.Frames.Most(time.Time{}), framesGas/framesUnit) }) // It has not grown back by then.
 			if calls := len(sharing(joined, places, uint64(most)*framesUnit)); most != s.most || calls != s.calls {
 				t.Errorf("they now take %d calls of up to %dM gas", calls, most)
+			}
+		})
+	}
+}
+
+func TestALateCallHalvesTheSharedOnesOnlyWhereNoneWasServedLately(t *testing.T) {
+	for served, most := range map[time.Duration]int{framesTrusted / 2: 50, 2 * framesTrusted: 25} {
+		client, now := startScripted(t, &script{reply: func(scriptedCall) string { return `"result":"0x"` }}), time.Now()
+		e, run := client.remotes[0], chain.Query{Kind: chain.Call, Carrier: true, Joins: true, Gas: params.MaxTxGas}
+		client.locked(func(time.Time) { e.Budget.Frames.Passed(framesGas/framesUnit, now.Add(-served)) })
+		late, cancel := context.WithDeadline(t.Context(), now)
+		_, err := client.queryInFrames(late, e, genesis, []*chain.Query{&run, &run, &run}, nil)
+		cancel()
+		client.locked(func(time.Time) {
+			if got := min(e.Budget.Frames.Most(now), framesGas/framesUnit); err == nil || got != most {
+				t.Errorf("%s after one was served, they have %dM gas, and the error is %v", served, got, err)
 			}
 		})
 	}
