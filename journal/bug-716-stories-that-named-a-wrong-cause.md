@@ -15,6 +15,8 @@
 
 `kestrel_stop_wait_seconds` also showed 0.1 s for a stop that an outage had fired 12 s late, so the main job's own number was blind to the worst faults.
 
+Another seed showed an expired order blaming a halt for 0.4 s too much. The leader counts until it applies the expiry, and the story ends at that entry's time, so the excess pushed out an earlier cause. It is now taken from the latest one.
+
 ## The choices
 
 | Question | Chosen | Rejected, and why |

@@ -157,3 +157,26 @@ func TestAStoryEndsAtTheBlockOfAnEarlierTry(t *testing.T) {
 		require(!story.Included || story.Until().Sub(freed) < 2*time.Second, "it is said to have been included %s after its block", story.Until().Sub(freed))
 	}, guarded, threeKeys)
 }
+
+// The leader counts until it applies an expiry, and the story ends at that entry's time.
+func TestASlowDiskMovesNoTimeBetweenTheCausesOfAnExpiry(t *testing.T) {
+	bothRoutes(t, func(w *world, c *modelChain) {
+		const stall = 600 * time.Millisecond
+		stop := w.restingStops(c, 1, func(s *order.Spec) { s.ExpiresAt = w.wall().Add(20 * time.Second) })[0]
+		c.baseFee = 60 * gwei
+		w.run(time.Second)
+		w.fire(c, stop)
+		w.run(5 * time.Second)
+		w.pauseChain(c)
+		paused := w.wall()
+		w.run(stop.ExpiresAt.Sub(w.wall()))
+		for _, s := range w.stores {
+			s.stalledUntil = w.now + stall
+		}
+		w.fails(order.Expired, stop)
+		w.run(time.Second)
+		o := w.order(stop)
+		waits := o.Story.Waits.Tally()
+		require((waits[order.ByPause]-o.EndedAt.Sub(paused)).Abs() < stall/4, "it was paused for %s, and waited%s", o.EndedAt.Sub(paused), describeWaits(&waits))
+	})
+}

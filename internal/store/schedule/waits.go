@@ -63,7 +63,9 @@ type timesheet struct {
 	// waits leaves out checking and signing, and is nil while there was nothing else.
 	waits *order.Tally
 	// fault is what its last check found, or zero. failedChecks leaves out one that is ruled on.
-	fault        order.Cause
+	fault order.Cause
+	// latest is what it was waiting for at since.
+	latest       order.Cause
 	failedChecks uint32
 }
 
@@ -75,6 +77,13 @@ func (a *timesheet) add(cause order.Cause, wait time.Duration) {
 		a.waits = new(order.Tally)
 	}
 	a.waits[cause] += wait
+}
+
+// takeBack forgets the end of its latest wait.
+func (a *timesheet) takeBack(span time.Duration) {
+	if a.waits != nil && span > 0 {
+		a.waits[a.latest] -= min(span, a.waits[a.latest])
+	}
 }
 
 func (a *timesheet) takeOver(former *timesheet) {
@@ -164,7 +173,7 @@ func (t *Ticket) settle(now time.Duration) {
 			a.add(blend(own, order.Cause(cause)), total-before[cause])
 		}
 	}
-	a.since, a.in = now, in
+	a.since, a.in, a.latest = now, in, blend(own, in.current())
 }
 
 // blend chooses between a ticket's own cause and its timeline's. Trouble on the chain explains a check that is slow or gets no verdict.
@@ -257,6 +266,7 @@ func (s *Scheduler) noteUntold(t *Ticket, old, o *order.Order) {
 	if unknown < untoldWait {
 		return
 	}
+	t.timesheet.takeBack(s.now.Wall.Sub(o.Story.Until())) // The entry may have been applied long after its time.
 	waited := t.timesheet.waited(o.ID)
 	waits := waited.Waits.Tally()
 	if waits[order.BySigning] = unknown - waited.Waits.Total(); unknown-waits[order.ByUnknown] >= untoldWait {
