@@ -49,9 +49,43 @@ A build of version 7 says nothing of fetching in its hello. To and from it, the 
 | **Pack committed entries into files of their own** | Chosen. The names are the index, so a start reads none. It is a cache: damage costs a copy, and never stops a store. Version 7 deletes it. |
 
 It is kept only while a member lacks it, which the leader tells the others four times a second. Keeping it always would also serve a store whose disk went back, but would double every disk for a rare case.
-Its bound is the size of the state, and half of the room that the disk would have without it. So it shrinks as the state grows into that room.
+One bound is half of the room that the disk would have without it, so it shrinks as the state grows into that room.
+
+The other was first the size of the state. But packed, an order takes about 260 bytes, and 10 µs or more to apply, while a copy moves 260 bytes in 2 µs. So it is a quarter of the state, which is a rough figure.
+While a peer is being supplied it is the whole, since losing the log would then waste a copy.
+By that arithmetic, H1's 30 minutes are 1.4 GB of log, where 100 million keys allow 8 GB. 10 million allow about half an hour, as the state grows meanwhile.
+
+## Figures
+
+Each is one run with 10 million keys and a clean audit. The whole cluster had four cores of a busy machine, so the rates are under T1's or overload it, and the waits are noise. **Nothing was run at 100 million keys.**
+
+| Case | Load | Result |
+|---|---|---|
+| `H1`, away for 100 s | 4,000/s, of which it carried 95% | No copy, and 179 MiB of log. Another store restarted in 1.5 s. The one that returned took 72 s and 1.5 GB. |
+| `H2`, the leader killed every 10 s | 1,000/s | It sent 1.004 times the state, in 42 s and 4 kills. The p99 was 274 ms, and 575 with no copy. |
+| The same, before the change below | 1,000/s | 1.001 times, in 100 s and 10 kills. 2,163 ms against 2,521. |
+| `H2`, each side killed in turn, before it too | 1,000/s | 1.003 times, in 78 s and 8 kills |
+
+**A wrong first version** checked every table of a checkpoint before it offered it, as the leader always had. That took 20 s or more, a killed source lost it, and three stores did it for one copy. Each table is now checked while it is sent, and its checksum waits for that.
+
+**Found by an independent tester, a model.** `status` called a copying store down, and advised starting it. It now also says `catching_up`, with what is left.
+A finished file that is damaged on the follower's disk before the copy ends is not checked again. That is left, since it is found like any damaged table: when it is read, or sent on.
 
 ## A question for separate machines
 
 On one machine a copy crosses no network, and a kill leaves the page cache whole. So two things are open. What does a copy cost the leader's orders when it fills a link?
 And does a power cut in the middle of one, on either side or on all, lose anything?
+
+Five stores had a virtual machine of 2 cores each, with links capped at 500 Mbit/s and 2.5 GB of state. Their network is a tunnel on their own cores, and their speeds differ by up to a factor of two.
+Each row is one run of T1 for 90 s, in which a follower is emptied after 30. The waits are the median of each second's p99.
+
+| The copy comes from | It took | Before | During |
+|---|---|---|---|
+| A follower | 50 s | 221 ms | 89 ms |
+| The leader, pushed as in version 7 | 63 s | 435 ms | 512 ms |
+
+So a copy from a follower did not show in the waits. The leader has one store fewer to feed meanwhile, which may be why they fell. **The rows had different leaders,** so compare within a row only. The push cost less than I had guessed.
+
+Then, at 1,000 orders/s and 300 Mbit/s, the power was cut seven times in one copy: twice on the follower, once on each other store, and once on all five. A cut drops what was not synced.
+The copy went on from the same checkpoint each time, with 2,925, 2,748, 2,478, 1,001 and 383 MiB left, and the gate opened after 95 s. The audit of 120,000 orders was clean.
+Afterwards all five stores had the same 10,750,000 orders, keys and slots, by a hash of their rows, and nothing was left of the pins or the kept log.
