@@ -32,3 +32,18 @@ A smaller count for each entry would need none, but across regions there are 30 
 It applies only while over 100,000 orders wait, on top of two for each new order, so no load outruns it. The chain with the fewest goes first.
 
 **The cost.** The last of 600,000 is confirmed 19 s later, after a stall of minutes or hours. With the smaller cache an order takes about a tenth longer to end.
+
+Two million orders took 1,649 MiB as they waited, and grew by 1.04. So a longer stall takes little more.
+
+## With a whole cluster
+
+`H4` at T1's own load needs more cores than there were. These runs had one store, and four cores of a busy machine for everything. Each is one run.
+
+| Orders | Stalled, MiB | Growth |
+|---|---|---|
+| 5,000/s, before the pace was added | 1,561 | 1.09 |
+| 7,000/s with `--bare`, twice | 1,705 and 1,837 | **1.14** and 1.07 |
+| 6,000/s, which overloaded it, and was stopped | 1,893 | **1.18**, as its queue grew by 40,000 |
+
+**So the target is met on a store alone, and not in every run of a cluster.** Bare orders are smaller, and fill their 256 MiB only at about 500,000. In the second of those runs the heap was still growing into the collector's goal
+as the stall ended, and that goal only fell afterwards, from 2,007 MiB. The first was not traced.
