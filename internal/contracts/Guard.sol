@@ -100,86 +100,12 @@ contract Guard is Calls {
         while (member < msg.data.length) {
             uint256 end = pastSection(member);
             if (end <= member + TIES || end > msg.data.length) revert Malformed();
-            uint256 outcome = serveSimple(member, end);
-            if (outcome == 0) outcome = uint256(serve(run, member, end));
-            if (outcome == uint256(Outcome.NotReached)) break;
+            if (serve(run, member, end) == Outcome.NotReached) break;
             member = end;
         }
         if (run.unspent != 0) refund(run.unspent);
         busy = false;
         finish(records);
-    }
-
-    /// Serves a member that has no ties, value or postconditions, and whose conditions hold. For any other it does nothing, and returns zero.
-    function serveSimple(uint256 member, uint256 end) private returns (uint256 outcome) {
-        assembly ("memory-safe") {
-            function input(at, to) -> size {
-                let head := calldataload(at)
-                size := and(shr(40, head), 0xffffff)
-                calldatacopy(to, add(at, 32), size)
-                if and(head, 0xffff) {
-                    calldatacopy(add(to, size), and(shr(16, head), 0xffffff), and(head, 0xffff))
-                    size := add(size, and(head, 0xffff))
-                }
-                if lt(gas(), add(add(div(shl(6, and(shr(64, head), 0xffffffff)), 63), shl(3, size)), add(30000, shr(232, calldataload(4))))) { size := not(0) }
-            }
-            function holds(at, count, free) -> next {
-                for { let previous := 0 } count { count := sub(count, 1) } {
-                    let head := calldataload(at)
-                    let place := shr(232, head)
-                    if iszero(eq(place, previous)) {
-                        let size := input(place, free)
-                        if iszero(not(size)) { leave }
-                        let view_ := calldataload(place)
-                        if iszero(staticcall(and(shr(64, view_), 0xffffffff), shr(96, view_), free, size, 0, 0)) { leave }
-                        previous := place
-                    }
-                    let from := and(shr(211, head), 0x1fffe0)
-                    if lt(returndatasize(), add(from, 32)) { leave }
-                    returndatacopy(0, from, 32)
-                    let flip := shl(255, shr(211, head))
-                    let word := xor(mload(0), flip)
-                    let bound := xor(shr(sub(256, shl(3, byte(6, head))), calldataload(add(at, 7))), flip)
-                    if iszero(and(byte(5, head), shl(add(gt(word, bound), iszero(lt(word, bound))), 1))) { leave }
-                    at := add(at, add(7, byte(6, head)))
-                }
-                next := at
-            }
-            function simple(m, e) -> result {
-                let before := gas()
-                let head := calldataload(add(m, 55))
-                if or(or(byte(18, head), iszero(shr(160, head))), gt(timestamp(), and(shr(120, head), 0xffffffffff))) { leave }
-                mstore(0, shr(168, head))
-                mstore(32, usedTickets.slot)
-                let slot := keccak256(0, 64)
-                let word := sload(slot)
-                if and(shr(byte(11, head), word), 1) { leave }
-                let record := mload(0x40)
-                let at := holds(add(m, 74), byte(17, head), record)
-                if or(iszero(at), byte(0, calldataload(at))) { leave }
-                at := add(at, 1)
-                word := or(word, shl(byte(11, head), 1))
-                head := calldataload(at)
-                if or(lt(add(add(at, 32), and(shr(40, head), 0xffffff)), e), eq(shr(96, head), address())) { leave }
-                at := input(at, record)
-                if or(iszero(not(at)), iszero(extcodesize(shr(96, head)))) { leave }
-                result := sub(2, call(and(shr(64, head), 0xffffffff), shr(96, head), 0, record, at, 0, 0))
-                at := 52
-                switch result
-                case 1 { sstore(slot, word) }
-                default {
-                    at := returndatasize()
-                    if gt(at, 256) { at := 256 }
-                    returndatacopy(add(record, 60), 0, at)
-                    at := add(at, 52)
-                }
-                mstore(record, or(or(shl(248, result), shl(208, mul(gt(before, gas()), sub(before, gas())))), shl(192, at)))
-                calldatacopy(add(record, 8), add(m, 3), 52)
-                log0(record, add(at, 8))
-                mstore(0x40, add(record, add(at, 8)))
-            }
-            outcome := simple(member, end)
-        }
     }
 
     function serve(Run memory run, uint256 member, uint256 end) private returns (Outcome outcome) {
