@@ -18,4 +18,4 @@ A 12 s block may give the same answer again, so it is asked for again after half
 
 **What remains.** Each renewal is a question and a revision in the log, so a large book wants a deadline of minutes. Renewals use the quota that orders leave. One that comes too late ends as before.
 
-**Tests.** `TestAStopWhoseDeadlineMovesKeepsItsOneRun` had four runs in 70 s, and now has one, through an election. Half the storms' accruing stops have such a deadline.
+**Tests.** `TestAStopWhoseDeadlineMovesKeepsItsOneRun` had four runs in 70 s, and now has one, through an election. On anvil the five loans stayed armed for the whole two minutes. Half the storms' accruing stops have such a deadline.

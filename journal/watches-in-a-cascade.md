@@ -43,9 +43,26 @@ Each takes 0.8 calls. These are seed 1's, in 90 s:
 The resolver is asked 3.7 times for each liquidation, where two would do: before the signature and after the trade. The trade's log asks again when it is new, and when it is final. The second is what makes a fault in finding reorgs harmless, so it stays.
 All calls together are 8% of the quotas, so neither was worth more code.
 
-With 60 loans there is room, and each next run landed in the next block, plain and guarded. On 250 ms blocks guarded ones took three, or 0.75 s. **Plain ones there took 3 to 8 blocks, which misses W2's second.** Their first runs took 6 s too, so I blame the checks of plain orders with no `gas_limit`, and did not trace it.
+With 60 loans there is room, and each next run landed in the next block, plain and guarded. On 250 ms blocks guarded ones took three, or 0.75 s. **Plain ones there took 3 to 8 blocks, which misses W2's second.** Their first runs took 6 s too. [That is the gas trial](#the-plain-miss-on-250-ms-blocks).
 
 One run went wrong for another reason. Opening the loans in bulk had left the base fee at 1 gwei, where it used to fall to nothing. The scheduler then rightly held blocks to half their gas, and the p99 was 52 s. The setup now lets the fee fall first.
+
+### The plain miss on 250 ms blocks
+
+An independent tester, a model, traced it with `-bench W2/anvil/plain -block-time 250ms`.
+
+| Loans | `-gas-limit` | Runs | Blocks from one liquidation to the next | Calls for each |
+|---|---|---|---|---|
+| 60 | None | 3 | 2 to 11 | 43 to 54 |
+| 60 | 600,000 | 1 | 2 or 3 | 7.5 |
+| 4 | None | 1 | 2 | 67, mostly polls |
+
+An order with no limit should take two estimates and four simulations. These took 10 to 13 and 11 to 18. The first runs' stories show 3 to 5 s of `no_verdict` and `signing`, with "checking and signing it takes longer than max_check_age", and under 0.3 s for the resolver.
+So 60 gas trials at once outlast `max_check_age` on one anvil that serves all three providers, and are made again. On a venue whose call takes 37,000 gas, 60 next runs took one or two blocks with no limit.
+**W2 is thus met with a `gas_limit`, and still missed without one.** The repeats belong to any plain order, and were not mended.
+
+A wrong guess: a new or revised plain order waits for [a block as new as itself](blocks-since-an-order.md), which a run does not need, since its `min_block` is all that its client has seen. One trace showed a block lost so.
+With runs exempt, three runs with no limit took 2 to 9 blocks, and one with a limit took 2. That is no sure gain, so the stricter rule stays.
 
 ## W1
 

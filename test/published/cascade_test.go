@@ -144,6 +144,9 @@ func startCluster(ctx context.Context, n *node, v venue, r route) *client.Client
 			chain := &file.Chains[0]
 			chain.BlockTime, chain.Guard, chain.Allow[0].Guarded = &config.Duration{Value: *blockTime}, new(config.Address(guard)), r.guarded
 			chain.Allow[0].Batched = r.guarded
+			if *gasLimit != 0 { // The resolvers give none.
+				chain.Allow[0].GasLimit = gasLimit
+			}
 			if *lift != 0 {
 				chain.MaxFeeLift = lift
 			}

@@ -19,7 +19,7 @@ import (
 
 var (
 	positions = flag.Int("positions", 3000, "the loans that rest in R3")
-	gasLimit  = flag.Uint64("gas-limit", 0, "that of each order in R1, R3 and R7. With 0, Kestrel chooses it.")
+	gasLimit  = flag.Uint64("gas-limit", 0, "that of each order in R1, R3, R7, W1 and W2. With 0, Kestrel chooses it.")
 )
 
 func BenchmarkR1(b *testing.B) {
