@@ -51,7 +51,7 @@ func (r *run) trade(ctx context.Context) {
 		r.locked(func() {
 			for i := range orders {
 				orders[i] = newOrder(r.Seed, len(r.record.Orders), modern)
-				orders[i].api = api
+				orders[i].api, orders[i].Limited = api, r.GasLimits
 				r.record.Orders = append(r.record.Orders, orders[i])
 			}
 		})

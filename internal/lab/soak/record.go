@@ -134,6 +134,8 @@ type Order struct {
 	ChainID uint64
 	// Modern means that the cluster had been upgraded, and so takes every field, and has a webhook.
 	Modern bool
+	// Limited means that it gives a gas limit if its kind can, though it is not among the tenth that always do.
+	Limited bool
 	// Refused means that no try was saved, and Missing that the last read found no such order.
 	Refused, Missing, Replayed bool
 	// Overdue means that it was still open when its time to end was up.
@@ -293,7 +295,7 @@ func (o *Order) request() client.Request {
 	if o.ChainID == fullChain {
 		r.GasLimit = heavyGas + heavyGas/20
 	}
-	if o.N/2%limitedEvery != 0 || o.Kind == estimated || o.Kind == unsound || o.Kind == pulled {
+	if o.N/2%limitedEvery != 0 && !o.Limited || o.Kind == estimated || o.Kind == unsound || o.Kind == pulled {
 		r.GasLimit = 0
 	}
 	if window := o.window(); window.To != 0 {

@@ -54,6 +54,8 @@ type Options struct {
 	Mixed bool
 	// Quota, unless zero, puts each endpoint behind an ordinary provider that gives so many units a second.
 	Quota int
+	// GasLimits has every order that can give a gas limit give one, where otherwise a tenth do.
+	GasLimits bool
 	Log   io.Writer
 }
 
