@@ -481,6 +481,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [687](bug-687-a-suspension-of-nothing.md) | A suspension that could match nothing was accepted |
 | [708](bug-708-unread-archive.md) | Nothing read the archive back |
 | [709, 710](bug-709-a-recovery-moves-a-trade.md) | A restore changed the archive's accounts |
+| [711](bug-711-a-short-archive.md) | The archive could lose shrunk orders unnoticed |
 | [716 to 719, 722, 723](bug-716-stories-that-named-a-wrong-cause.md) | An order's story named a wrong cause, or none |
 | [724](bug-724-a-deadline-that-moves.md) | A deadline that moves left a watch's subject unarmed |
 | [725](bug-725-a-resolver-just-deployed.md) | A resolver that had just been deployed was refused |

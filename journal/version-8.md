@@ -32,7 +32,7 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [An order's story](an-orders-story.md) | `Order.Story`, `chainRecord.ObservedAt` | `Op.Holdups` beside a write, a ruling or an observation, or alone for orders that expired or were cancelled. `Reading.Age`. |
 | [The end of a stall](end-of-a-stall.md) | `meta.SettleAt` | None |
 | [Suspensions](suspensions.md) | `meta.Suspensions`, of which each shard has its own copy, and `Order.Rehearsal` | `Op.Suspend`, `Op.Lift` and `Op.Rehearsed` |
-| [Retention](retention.md) | Table `O`, whose row takes the place of a shrunk order's in `o`. `meta.Shrunk` and `LastShrunk`, `laneRecord.ShrunkTo`. | `Op.Shrink` names each order with a sum of what the archive has. |
+| [Retention](retention.md) | Table `O`, whose row takes the place of a shrunk order's in `o`. `meta.Shrunk`, `LastShrunk` and `ShrunkDays`, `laneRecord.ShrunkTo`. | `Op.Shrink` names each order with a sum of what the archive has. |
 | [Bases in parts](bases-in-parts.md) | `group.ChangedAfter`, and an hour in the row of a late attempt's hash | None |
 
 ## Choices

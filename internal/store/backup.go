@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"fmt"
-	"net"
 	"path/filepath"
 	"slices"
 	"time"
@@ -73,11 +72,7 @@ func (s *store) Ends(keys []string) (ends []ledger.End) {
 
 // withoutBackup warns of a cluster that has no target, unless it is a rehearsal whose stores are all on loopback.
 func withoutBackup(cluster *config.Cluster, shard int) []wire.Warning {
-	deployed := slices.ContainsFunc(cluster.Stores, func(store config.Store) bool {
-		host, _, _ := net.SplitHostPort(store.Address) // It was checked as it was loaded.
-		return !config.IsLoopback(host)
-	})
-	if !deployed || cluster.Backup.Target != "" {
+	if !cluster.IsDeployed() || cluster.Backup.Target != "" {
 		return nil
 	}
 	return []wire.Warning{{Kind: wire.NoBackup, Node: "backup", Detail: fmt.Sprintf("shard %d has no backup", shard)}}

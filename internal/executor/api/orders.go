@@ -60,7 +60,7 @@ func (s *server) get(x *exchange) *client.Problem {
 		return problem(client.CodeNotFound, "no order has the key %q%s", key, x.bracesHint(key))
 	}
 	o := s.withErrorsSpelt(x.withoutOthersKeys(reply.Orders[0].Order()))
-	if include != "" && o.Shrunk != nil {
+	if include != "" && o.Shrunk != nil && o.State == order.Confirmed {
 		return fieldProblem(client.CodeInvalidField, "include", "the order has shrunk, so Kestrel no longer knows which logs are its own; without include, it shows its transaction")
 	}
 	if include != "" && o.Inclusion != nil && o.Inclusion.Outcome != order.TakenByOutsideTx {
@@ -234,7 +234,7 @@ func (s *server) findOnChain(x *exchange, hash common.Hash) (*order.Order, *clie
 	}
 	if refusal != nil || len(reply.Orders) == 0 ||
 		!slices.ContainsFunc(reply.Orders[0].Order().InSlot(slot).Attempts, func(a order.Attempt) bool { return a.Hash == hash }) {
-		return nil, problem(client.CodeNotFound, "the transaction is on chain %d, but it is not in the journal", slot.Lane.ChainID)
+		return nil, problem(client.CodeNotFound, "the transaction is on chain %d, but it is not in the journal, or its order has shrunk", slot.Lane.ChainID)
 	}
 	return reply.Orders[0].Order(), nil
 }

@@ -60,6 +60,9 @@ func (f *File) Check(path string) (*Cluster, error) {
 		return nil, errors.Join(c.mistakes...)
 	}
 	c.nodes(f, cluster)
+	if keep := cluster.Backup.OrderRetention; keep != 0 && cluster.IsDeployed() {
+		c.require(keep >= 24*time.Hour, "[backup]", `order_retention: must be at least a day, as in "90d"; m is minutes, and shrinking cannot be undone`)
+	}
 	for i, source := range f.Sources {
 		cluster.Sources = append(cluster.Sources, c.source(i, source))
 	}

@@ -3,6 +3,8 @@
 package config
 
 import (
+	"net"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -52,6 +54,14 @@ type Backup struct {
 	// OrderRetention is how long an ended order stays whole. Zero is for ever, which is the default since shrinking deletes detail that only
 	// the archive then has. It saves three quarters of a store's disk, so set it once that runs short. See journal/retention.md.
 	OrderRetention time.Duration
+}
+
+// IsDeployed is false for a rehearsal whose stores are all on loopback.
+func (c *Cluster) IsDeployed() bool {
+	return slices.ContainsFunc(c.Stores, func(store Store) bool {
+		host, _, _ := net.SplitHostPort(store.Address) // A mistake in it is reported by itself.
+		return !IsLoopback(host)
+	})
 }
 
 // defaultKeep lets damage that is done before a weekend be undone after it.

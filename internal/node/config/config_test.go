@@ -75,6 +75,7 @@ func TestFilesAsEditorsSaveThem(t *testing.T) {
 func TestAMistakeNamesItsPlace(t *testing.T) {
 	for _, c := range []struct{ right, wrong, want string }{
 		{`lease =`, `leese =`, `cluster.toml:5: tuning.leese: unknown key`},
+		{`[tuning]`, "[backup]\ntarget = \"b\"\narchive = \"a\"\norder_retention = \"6m\"\n[tuning]", `order_retention: must be at least a day`},
 		{`[[chain.allow]]`, `[[chain.alow]]`, `cluster.toml:14: chain.alow: unknown key`},
 		{`rpc = [`, `rcp = [`, `cluster.toml:11: chain.rcp: unknown key`},
 		{`"600ms"`, `“600ms”`, `cluster.toml:5: a character that is not ASCII`},

@@ -71,7 +71,10 @@ func (a *archiver) run(ctx context.Context) {
 		}
 		took := time.Since(began) - a.shrinking
 		last, due, trouble, a.shrinking = settings, time.Now().Add(min(max(restPerPass*took, minArchiveRest), maxArchiveRest)), nil, 0
-		if err != nil {
+		if errors.Is(err, errShort) { // No other store would mend that.
+			trouble = fmt.Errorf("archiving: %w", err)
+			return false, trouble
+		} else if err != nil {
 			a.failures++
 			due, trouble = time.Now().Add(restFactor*took+listPeriod), fmt.Errorf("archiving: %w", err)
 			return false, trouble
@@ -97,7 +100,11 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 	if err != nil {
 		return false, err
 	}
-	a.tidy(ctx, shelf, found)
+	for _, stored := range found.unfinished {
+		if time.Since(stored.Modified) > passPatience {
+			_ = shelf.Delete(ctx, stored.Name) // The next pass tries again.
+		}
+	}
 	index, drafts := found.index, map[dayFile]*draft{}
 	defer func() {
 		for _, d := range drafts {
@@ -108,14 +115,15 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 	switch {
 	case errors.Is(err, errEndedAnew):
 		return true, shelf.writeIndex(ctx, index)
-	case err == nil && offer.Shrunk && !found.indexed: // As beneath a volume that is not mounted.
+	case err == nil && len(offer.Shrunk) > 0 && !found.indexed: // As beneath a volume that is not mounted.
 		return false, fmt.Errorf("%w%s", errNoIndex, shelf.prefix+indexName)
-	case err != nil || len(drafts) == 0:
+	case err != nil:
 		return false, err
+	case len(drafts) == 0:
+		return false, found.short(shelf, offer.Shrunk)
 	}
 	var failure error
-	files := oldestFirst(slices.Collect(maps.Keys(drafts)))
-	for _, file := range files {
+	for _, file := range oldestFirst(slices.Collect(maps.Keys(drafts))) {
 		now, err := a.replace(ctx, shelf, from, drafts[file], index)
 		if err != nil {
 			failure = fmt.Errorf("%s: %w", shelf.nameOf(file), err)
@@ -127,11 +135,19 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 			index[file] = now
 		}
 	}
-	if err := errors.Join(failure, shelf.writeIndex(ctx, index)); err != nil || due == 0 {
-		return offer.More, err
+	if err := errors.Join(failure, shelf.writeIndex(ctx, index)); err != nil {
+		return false, err
 	}
+	if more, err = a.shrinkAll(ctx, shelf, drafts, index, until); err != nil || more || offer.More {
+		return err == nil, err
+	}
+	return false, found.short(shelf, offer.Shrunk)
+}
+
+// shrinkAll reports whether its time ran out.
+func (a *archiver) shrinkAll(ctx context.Context, shelf Shelf, drafts map[dayFile]*draft, index index, until time.Time) (more bool, _ error) {
 	defer func(began time.Time) { a.shrinking = time.Since(began) }(time.Now())
-	for _, file := range files {
+	for _, file := range oldestFirst(slices.Collect(maps.Keys(drafts))) {
 		count, err := a.shrink(ctx, shelf, drafts[file], index[file].Size, until)
 		if count > 0 {
 			a.log.Info("orders have shrunk", "day", file, "orders", count)
@@ -142,22 +158,10 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 			return false, fmt.Errorf("shrinking the orders of %s: %w", file, err)
 		}
 	}
-	return offer.More, nil
+	return false, nil
 }
 
 func (s Shelf) nameOf(file dayFile) string { return s.prefix + string(file) + daySuffix }
-
-// tidy reports the files that have gone, and deletes what a kill has left long ago.
-func (a *archiver) tidy(ctx context.Context, shelf Shelf, found *listedArchive) {
-	for _, file := range found.gone {
-		a.log.Warn("a file has gone from the archive; only the orders that have not shrunk can be written again", "object", shelf.nameOf(file))
-	}
-	for _, stored := range found.unfinished {
-		if time.Since(stored.Modified) > passPatience {
-			_ = shelf.Delete(ctx, stored.Name) // The next pass tries again.
-		}
-	}
-}
 
 // readDays makes a draft of each file that a store offers.
 func (a *archiver) readDays(ctx context.Context, from polled, index index, drafts map[dayFile]*draft, due order.Time) (offer dayOffer, _ error) {

@@ -131,7 +131,7 @@ func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *dra
 			}
 		}
 	}
-	if now = (written{Size: was.Size, Lost: old.lost, Found: old.kept}); old.sum == d.sum {
+	if now = (written{Size: was.Size, Lost: old.lost, Shrunk: old.shrunk, Found: old.kept}); old.sum == d.sum {
 		return now, shelf.expectSize(ctx, name, was.Size)
 	}
 	closed := d.zipped.Close()

@@ -4,15 +4,18 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"maps"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
-const indexName = "index.json"
+const indexName, waivedSuffix = "index.json", ".gone"
 
 var dayName = regexp.MustCompile(`^\d{4}-\d\d-\d\d\.jsonl\.gz$`)
 
@@ -25,6 +28,8 @@ type written struct {
 	Size   int64
 	// Lost counts the lines whose keys the store had not ended, as after a restore. They may yet end on another day.
 	Lost int `json:",omitempty"`
+	// Shrunk counts the lines whose orders had shrunk.
+	Shrunk int `json:",omitempty"`
 	// Found are the lines that stand for orders which a recovery has found on a later day.
 	Found map[string]ledger.Trade `json:",omitempty"`
 }
@@ -44,15 +49,15 @@ type listedArchive struct {
 	// index has each file that is there. One that is not as it was written has no digest.
 	index   index
 	indexed bool
-	// gone were in the index.
-	gone       []dayFile
+	// waived have a mark, by which an operator does without their shrunk orders.
+	waived     map[dayFile]bool
 	unfinished []Stored
 }
 
 func readArchive(ctx context.Context, shelf Shelf) (*listedArchive, error) {
 	var noted index
 	stream, err := shelf.Get(ctx, shelf.prefix+indexName)
-	found := &listedArchive{index: index{}, indexed: err == nil}
+	found := &listedArchive{index: index{}, waived: map[dayFile]bool{}, indexed: err == nil}
 	if found.indexed {
 		_ = json.NewDecoder(stream).Decode(&noted) // Without it every file is compared.
 		_ = stream.Close()
@@ -67,6 +72,8 @@ func readArchive(ctx context.Context, shelf Shelf) (*listedArchive, error) {
 		case folder != ordersFolder && folder != carriersFolder:
 		case isUnfinished(stored, dayName):
 			found.unfinished = append(found.unfinished, stored)
+		case strings.HasSuffix(name, waivedSuffix):
+			found.waived[dayFile(strings.TrimSuffix(name, waivedSuffix))] = true
 		case !dayName.MatchString(base):
 		case noted[file].Size == stored.Size:
 			found.index[file] = noted[file]
@@ -74,12 +81,19 @@ func readArchive(ctx context.Context, shelf Shelf) (*listedArchive, error) {
 			found.index[file] = written{Size: stored.Size}
 		}
 	}
-	for file := range noted {
-		if _, there := found.index[file]; !there {
-			found.gone = append(found.gone, file)
+	return found, err
+}
+
+var errShort = errors.New("the archive lacks orders that have shrunk")
+
+// short names the oldest file that lacks lines which no store can write again. Every file must have been compared.
+func (found *listedArchive) short(shelf Shelf, shrunk map[dayFile]int) error {
+	for _, file := range oldestFirst(slices.Collect(maps.Keys(shrunk))) {
+		if lacks := shrunk[file] - found.index[file].Shrunk; lacks > 0 && !found.waived[file] {
+			return fmt.Errorf("%w, %d in %s: put back a copy that has them, or to do without, make an empty %s", errShort, lacks, shelf.nameOf(file), shelf.prefix+string(file)+waivedSuffix)
 		}
 	}
-	return found, err
+	return nil
 }
 
 func (s Shelf) writeIndex(ctx context.Context, x index) error {

@@ -90,9 +90,9 @@ type oldLines struct {
 	// waiting are lines that the store did not send, and has yet to be asked about.
 	waiting []*line
 	sum     uint64
-	// lost and kept become the file's Lost and Found.
-	lost int
-	kept map[string]ledger.Trade
+	// These become the file's Lost, Shrunk and Found.
+	lost, shrunk int
+	kept         map[string]ledger.Trade
 }
 
 func (old *oldLines) carryOver(lines iter.Seq2[*line, error]) error {
@@ -140,8 +140,9 @@ func (old *oldLines) settle() error {
 		switch end := ends[i]; {
 		case end.At == 0:
 			old.lost++
+		case end.Shrunk: // Even on another day, where another history's line has replaced its own. No store can write that again.
+			old.shrunk++
 		case fileOf(end.At, false).day() == old.file.day():
-		case end.Shrunk: // Another history's line has replaced its own, which no store can write again.
 		case fileOf(end.At, false).day() > old.file.day() && lines[i].outdoes(end.Found):
 			if old.kept == nil {
 				old.kept = map[string]ledger.Trade{}

@@ -50,8 +50,8 @@ type dayOffer struct {
 	Digests map[dayFile]uint64
 	// More means that other files are due too.
 	More bool
-	// Shrunk means that the archive must hold what the store no longer does.
-	Shrunk bool
+	// Shrunk counts, for every file, the lines that the store could not send again.
+	Shrunk map[dayFile]int
 }
 
 // offerDays finds the files whose rows have changed. The oldest go first, so that an order which has ended anew leaves
@@ -79,7 +79,10 @@ func offerDays(view ledger.Disk, r *dayRequest, generation uint64, pace func(byt
 		}
 	}
 	changed := slices.DeleteFunc(slices.Collect(maps.Keys(digests)), func(f dayFile) bool { return digests[f] == r.Digests[f] })
-	offer := &dayOffer{Digests: map[dayFile]uint64{}, More: len(changed) > filesPerPass, Shrunk: ledger.ShrunkIn(view) > 0}
+	offer := &dayOffer{Digests: map[dayFile]uint64{}, More: len(changed) > filesPerPass, Shrunk: map[dayFile]int{}}
+	for _, day := range ledger.ShrunkDays(view) {
+		offer.Shrunk[fileOf(day.Dawn, day.Carriers)] = day.Count
+	}
 	waits := func(f dayFile) bool { return offer.More && f.day() >= changed[filesPerPass].day() }
 	for _, files := range [][]dayFile{oldestFirst(changed), r.Again, oldestFirst(slices.Collect(maps.Keys(due)))[:min(len(due), filesPerPass)]} {
 		for _, file := range files {

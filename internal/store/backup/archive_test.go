@@ -349,5 +349,37 @@ func TestAShrunkKeyKeepsALineWhenItsHistoryIsRestoredAfterAnother(t *testing.T) 
 	b.end(3, "a")
 	b.expectArchive(map[string]int{"kept": 1, "a": 3})
 	b.restore(first)
-	b.expectArchive(map[string]int{"kept": 1, "a": 3})
+	if _, err := b.pass(b.target); !errors.Is(err, errShort) || b.days()["a"] != 3 {
+		t.Errorf("it says %v, with %v", err, b.days())
+	}
+}
+
+// Bug 711.
+func TestAnArchiveThatLacksShrunkOrdersSaysSoUntilItIsMendedOrWaived(t *testing.T) {
+	const day = "cluster-test/shard-0/orders/2027-01-02"
+	for name, harm := range map[string]func(objects, older map[string]kept){
+		"an older copy": func(objects, older map[string]kept) { clear(objects); maps.Copy(objects, older) },
+		"a deleted day": func(objects, _ map[string]kept) { delete(objects, day+daySuffix) },
+	} {
+		b := newBooks(t)
+		b.end(1, "a")
+		b.expectArchive(map[string]int{"a": 1})
+		older, want := maps.Clone(b.target.objects), map[string]int{"a": 1, "b": 2, "c": 2}
+		b.end(2, "b", "c")
+		b.today = 4
+		b.due = b.now()
+		b.expectArchive(want)
+		whole := maps.Clone(b.target.objects)
+		for _, mend := range []func(){func() { maps.Copy(b.target.objects, whole) }, func() { b.target.objects[day+waivedSuffix] = kept{} }} {
+			harm(b.target.objects, older)
+			for range 2 {
+				_, err := b.pass(b.target)
+				expectText(t, err, "2 in "+day)
+			}
+			mend()
+			if _, err := b.pass(b.target); err != nil {
+				t.Errorf("%s: it still says %v", name, err)
+			}
+		}
+	}
 }

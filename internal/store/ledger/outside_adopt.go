@@ -134,7 +134,9 @@ func (l *Ledger) endAs(saved *order.Order, spec *order.Spec, adoption *order.Ado
 		if saved.Shrunk != nil { // The archive looks for it under that day.
 			adopted.EndedAt = saved.EndedAt
 		}
-		l.put(saved, adopted)
+		if l.put(saved, adopted); saved.Shrunk != nil {
+			l.countShrunk(saved, -1)
+		}
 	}
 	if c := l.chains[tx.Slot.Lane.ChainID]; c != nil && adoption.Listed {
 		c.AdoptedIn = max(c.AdoptedIn, tx.Inclusion.Block.Number)

@@ -282,6 +282,72 @@ func (z *Outside) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ShrunkDay) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.Dawn.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Dawn")
+		return
+	}
+	o = msgp.AppendBool(o, z.Carriers)
+	o = msgp.AppendInt(o, z.Count)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ShrunkDay) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Dawn.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dawn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Carriers, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Carriers")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ShrunkDay) Msgsize() (s int) {
+	s = 1 + z.Dawn.Msgsize() + msgp.BoolSize + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *alarm) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
@@ -1979,8 +2045,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 19
-	o = append(o, 0xdc, 0x0, 0x13)
+	// array header, size 20
+	o = append(o, 0xdc, 0x0, 0x14)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -2062,6 +2128,18 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	if err != nil {
 		err = msgp.WrapError(err, "LastShrunk")
 		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ShrunkDays)))
+	for za0006 := range z.ShrunkDays {
+		// array header, size 3
+		o = append(o, 0x93)
+		o, err = z.ShrunkDays[za0006].Dawn.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "ShrunkDays", za0006, "Dawn")
+			return
+		}
+		o = msgp.AppendBool(o, z.ShrunkDays[za0006].Carriers)
+		o = msgp.AppendInt(o, z.ShrunkDays[za0006].Count)
 	}
 	return
 }
@@ -2302,6 +2380,61 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShrunkDays")
+			return
+		}
+		if cap(z.ShrunkDays) >= int(zb0007) {
+			z.ShrunkDays = (z.ShrunkDays)[:zb0007]
+		} else {
+			z.ShrunkDays = make([]ShrunkDay, zb0007)
+		}
+		for za0006 := range z.ShrunkDays {
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ShrunkDays", za0006)
+				return
+			}
+			for zb0008 > 0 {
+				bts, err = z.ShrunkDays[za0006].Dawn.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ShrunkDays", za0006, "Dawn")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.ShrunkDays[za0006].Carriers, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ShrunkDays", za0006, "Carriers")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				z.ShrunkDays[za0006].Count, bts, err = msgp.ReadIntBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ShrunkDays", za0006, "Count")
+					return
+				}
+				if zb0008--; zb0008 == 0 {
+					break
+				}
+				for ; zb0008 > 0; zb0008-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2336,7 +2469,10 @@ func (z *meta) Msgsize() (s int) {
 			s += z.Suspensions[za0005].Msgsize()
 		}
 	}
-	s += z.SettleAt.Msgsize() + msgp.Uint64Size + z.LastShrunk.Msgsize()
+	s += z.SettleAt.Msgsize() + msgp.Uint64Size + z.LastShrunk.Msgsize() + msgp.ArrayHeaderSize
+	for za0006 := range z.ShrunkDays {
+		s += 1 + z.ShrunkDays[za0006].Dawn.Msgsize() + msgp.BoolSize + msgp.IntSize
+	}
 	return
 }
 

@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
-//msgp:vartuple lostCall meta laneRecord laneStart block group chainRecord Coverage Outside doubt alarm move halts causeRecord
+//msgp:vartuple ShrunkDay lostCall meta laneRecord laneStart block group chainRecord Coverage Outside doubt alarm move halts causeRecord
 
 type (
 	packedAddress [20]byte
@@ -54,6 +54,15 @@ type meta struct {
 	// Shrunk counts the orders that have ever shrunk, from version 8. LastShrunk is the highest ID among them.
 	Shrunk     uint64
 	LastShrunk order.ID
+	// ShrunkDays says what the archive must hold, from version 8.
+	ShrunkDays []ShrunkDay
+}
+
+// ShrunkDay counts the orders, or the carriers, that ended on one day and are shrunk.
+type ShrunkDay struct {
+	Dawn     order.Time
+	Carriers bool
+	Count    int
 }
 
 // chainRecord is what the ledger keeps of a chain besides order.Chain.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -100,7 +101,22 @@ func (l *Ledger) shrinkOne(o *order.Order) {
 		v.written = &order.Order{Spec: left.Spec, State: v.written.State, Shrunk: left.Shrunk}
 	}
 	l.meta.Shrunk, l.meta.LastShrunk = l.meta.Shrunk+1, max(l.meta.LastShrunk, o.ID)
+	l.countShrunk(o, 1)
 }
+
+func (l *Ledger) countShrunk(o *order.Order, more int) {
+	day := ShrunkDay{Dawn: order.TimeOf(o.EndedAt.Std().Truncate(24 * time.Hour)), Carriers: o.IsCarrier(), Count: more}
+	for i, known := range slices.Backward(l.meta.ShrunkDays) {
+		if known.Dawn == day.Dawn && known.Carriers == day.Carriers {
+			l.meta.ShrunkDays[i].Count += more
+			return
+		}
+	}
+	l.meta.ShrunkDays = append(l.meta.ShrunkDays, day)
+}
+
+// ShrunkDays returns those of a saved state.
+func ShrunkDays(view Disk) []ShrunkDay { return readMeta(view).ShrunkDays }
 
 // isRepeatOf reports whether a spec of the same revision says what a shrunk order did.
 func (l *Ledger) isRepeatOf(saved *order.Order, spec *order.Spec) bool {
