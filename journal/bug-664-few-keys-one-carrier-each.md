@@ -15,6 +15,6 @@ A turn also brings at most one carrier's worth of its market. In a batch of seve
 
 The first row's second figures also have two changes that were dropped later, and showed no gain by themselves.
 
-**What is left.** With four keys the three lanes are busy for 93% of the time. A lane does not check its next batch while the last is being signed, and one batch cannot grow past what a provider runs within `max_check_age`. Doing both at once could give a lane 1.4 times its rate. It was not built, since a fifth key gives as much.
+**What is left.** With four keys the three lanes are busy for 93% of the time. A lane does not check its next batch while the last is being signed, and one batch cannot grow past what a provider runs within `max_check_age`. Doing both at once could give a lane 1.4 times its rate. It was not built, since a fifth key gives nearly as much.
 
 **Test.** `TestAFewLanesFillTheGasWindow`.

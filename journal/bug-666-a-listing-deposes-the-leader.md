@@ -9,4 +9,6 @@ The last allocation also begins a collection, whose worker spins until it can st
 
 **Fix.** A checkpoint whose orders may take over 16 MiB is written straight to files, as durable ones are. Small ones keep to the memtable, or a client that polls [would fill level 0](write-behind.md).
 
+**On real processes,** with 112,790 stops, five times the gas and one shard, eight of nine runs had needless elections before, and none of eight after. The machines were of one kind, but other ones.
+
 **Test.** `TestARangeReadsCheckpointIsDurableOnlyIfItIsLarge`.

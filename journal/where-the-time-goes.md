@@ -1,7 +1,9 @@
 # Where the time goes
 
 `kestrel bench --trace` [follows each order](../internal/lab/bench/README.md#where-the-time-goes) through the nodes. Times are milliseconds from the block that moves the price. The chain is the model of Base, behind three ordinary providers, and a signature takes 100 ms.
-Every case has its full size: 11,279 stops at default settings, 5 stores, 3 signers, 24 executors and 16 keys. Every audit was clean, and no order was lost.
+Every case has its full size: 11,279 stops at default settings, 5 stores, 3 signers, 24 executors and 16 keys. Every audit behind these tables was clean, and no order was lost.
+
+**`R2` takes 1.22 times the least that its blocks allow, and Kestrel's machines mostly wait.** [The second table](#the-second-table) is the newer, and [the last section](#what-stands-in-the-way) says what is left.
 
 **The question for separate machines.** On one machine, 33 processes share their cores, a disk and a loopback. Does a network, or a leader with a machine of its own, change where the time goes?
 And which limit comes first at ten times the cascade, with more gas, beside a million stops, with one hot tag or market, and on four shards? The machine at hand was too busy to time those.
@@ -86,4 +88,98 @@ One run each of the same build, on a virtual machine of 8 cores, with seed 6101.
 
 **Five of six runs with 112,790 stops and more gas had needless elections,** mostly once all had ended.
 
-**The next question for separate machines** is what each change below gains by itself, on machines that run nothing else.
+## What was changed
+
+The next question for separate machines was what each change gains by itself. Each machine ran the builds in turn.
+
+| Change | Gain | Verdict |
+|---|---|---|
+| [A few lanes fill the window on gas](bug-664-few-keys-one-carrier-each.md) | Four roomy shards 21.7 to 8.4 s, and `R2` with four keys 26 to 14 or 16 s | Kept |
+| [Urgent stops fire first](bug-665-an-urgent-stop-fires-last.md) | They no longer wait for a firing of seconds. Only the simulation shows that. | Kept |
+| [A listing's large checkpoint goes straight to files](bug-666-a-listing-deposes-the-leader.md) | Needless elections in none of eight runs, from eight of nine | Kept |
+| 1,000 stops to an operation (63dfa97d) | The first send 40 to 90 ms sooner, and the same p99. A large move fires half as fast. | Dropped |
+| A slow carrier does not halve the window on orders (2acffaae) | Batches of 234 for 113. Roomy took 19.5, 20.1 and 23.3 s, against 20.1, 19.7 and 23.7. | Dropped |
+
+My first comparison was of little use. The hosts withheld up to 645 s of CPU from a run, and the old build always ran first, on untouched memory. Later ones wrote 14 GiB beforehand and rotated the builds.
+Three of its runs failed the audit, by a new rule on the time at which an order's story says that it was included. That was mended apart from this work, and no later run here failed.
+
+I had taken roomy runs for Kestrel's limit, until their tables of blocks showed full blocks that came late. A simulated chain needs about 200 µs for an order, on one thread. `--burn` has since read cheaper conditions, so its orders take 141,000 gas for 170,000, and the floors below differ from those above.
+
+## The second table
+
+This is c2f2b41b, on the same layout and seeds, and other machines. A check now also runs each member alone, so it takes about 3.5 times a carrier's gas on each of two providers.
+**`R4`'s worst run is not clean:** its host withheld 180 s of CPU, against 113 and 8 s for the others.
+
+| | `R2`, guarded | `R4`, with faults at the peak | `R1`, plain |
+|---|---|---|---|
+| **p99 wait** | **11,496** (11,478, 11,092) | **19,259** (16,891, 14,453) | **202,805** |
+| **The limit** | **9,400** | **About 12,500** | **128,000** |
+| How it is counted | As above. The providers' gas would allow 8,800. | Blocks would allow 8,800. But from the peak at 4,700, about 6,700 stops are left for two providers, which check 860 a second. | As above |
+| Over the limit | 1.22 | 1.54 | 1.58 |
+| **Orders: 50% / 90% / last** | | | |
+| Fired | 248 / 341 / 341 | 206 / 355 / 355 | 187 / 240 / 240 |
+| Handed out | 5,213 / 9,622 / 10,689 | 10,352 / 17,571 / 18,909 | 100,876 / 184,006 / 203,784 |
+| Checked | 5,421 / 9,855 / 10,905 | 10,643 / 17,817 / 19,166 | 101,051 / 184,250 / 204,474 |
+| Signed | 5,523 / 9,958 / 11,007 | 10,746 / 17,918 / 19,267 | 101,152 / 184,353 / 204,575 |
+| Journaled | 5,532 / 9,975 / 11,016 | 10,780 / 17,923 / 19,271 | 101,170 / 184,361 / 204,580 |
+| Sent | 5,552 / 9,998 / 11,060 | 10,864 / 17,967 / 19,309 | 101,212 / 184,435 / 204,617 |
+| In a block | 6,286 / 10,660 / 11,636 | 11,176 / 18,055 / 19,453 | 101,408 / 184,604 / 204,802 |
+| **Machines or lanes: 50% / 90% / last** | | | |
+| Price block seen, by 24 executors | 64 / 104 / 116 | 76 / 110 / 119 | 58 / 121 / 128 |
+| Its prices reach the leader | 104 | 100 | 122 |
+| Handed out, to 15 or 16 lanes | 10,409 / 10,668 / 10,689 | 18,605 / 18,857 / 18,909 | 203,625 / 203,733 / 203,784 |
+| Checked | 10,556 / 10,846 / 10,905 | 18,901 / 19,125 / 19,166 | 203,955 / 204,434 / 204,474 |
+| Signed, by 3 signers | 10,947 / 11,007 / 11,007 | 19,226 / 19,267 / 19,267 | 204,519 / 204,575 / 204,575 |
+| Journaled | 10,674 / 10,955 / 11,016 | 19,008 / 19,230 / 19,271 | 204,062 / 204,539 / 204,580 |
+| Sent | 10,734 / 10,994 / 11,060 | 19,052 / 19,266 / 19,309 | 204,099 / 204,597 / 204,617 |
+| In a block | 11,265 / 11,636 / 11,636 | 19,259 / 19,453 / 19,453 | 204,207 / 204,603 / 204,802 |
+| **One order, since its phase before: typical / slowest 1%** | | | |
+| In the leader's queue | 4,965 / 10,307 | 10,146 / 18,355 | 100,690 / 202,074 |
+| Its checks | 223 / 306 | 251 / 4,639 | 180 / 1,652 |
+| Its signature | 103 / 116 | 102 / 124 | 101 / 116 |
+| Its commit | 8 / 15 | 20 / 205 | 8 / 28 |
+| Its send | 39 / 71 | 40 / 111 | 41 / 114 |
+| In the pool | 666 / 1,111 | 184 / 1,106 | 85 / 204 |
+| **Until 90% had landed, in % of one core: computing / in the kernel / syncing** | | | |
+| The leader | 19.4 / 10.0 / 9.2 | 14.4 / 8.4 / 25.3, for each of two | 12.5 / 6.0 / 3.7 |
+| Another store | 10.5 / 10.9 / 14.0 | 5.4 / 7.6 / 29.7 | 6.2 / 8.4 / 9.0 |
+| A signer | 1.8 / 2.6 / 0 | 1.6 / 1.9 / 0 | 1.5 / 1.7 / 0 |
+| An executor | 2.2 / 2.4 / 0 | 1.9 / 2.2 / 0 | 1.9 / 1.6 / 0 |
+| **The lanes' time until then, in %** | | | |
+| Idle, since the next blocks are spoken for | 38.1 | 6.5 | 1.1 |
+| Idle for the providers: the window on gas, or quotas | 7.1 | 46.5 | 75.2 |
+| Idle for other things | 2.6 | 4.7 | 0.1 |
+| Waiting for a check's answers | 32.5 | 22.9 | 13.3 |
+| In a check that came to nothing | 0 | 4.3 | 1.3 |
+| Waiting for signatures | 16.7 | 10.1 | 7.5 |
+| Sending between nodes | 1.9 | 1.3 | 0.9 |
+| Waiting for the commit | 1.1 | 3.7 | 0.5 |
+| **The blocks' gas, in %: ours / others' / empty** | 78.5 / 16.5 / 5.1 | 44.7 / 18.8 / 36.4 | 8.4 / 16.6 / 75.0 |
+
+**Why the last were last.** In all three they waited for others, with 1.0 to 1.05 checks each, and the lanes finish within 0.6 s. In `R2` that was for blocks, and in `R1` for quota.
+**In `R4` it is now for the providers' gas.** Lanes stand idle for that window for 42 to 47% of the time in all three runs, where they did for 9% before.
+
+| Load, on 8 cores | p99, s | Floor | Runs, and what binds |
+|---|---|---|---|
+| Ten times the stops | 107.1 | 100.1 | One. Blocks. |
+| The same on Arbitrum, in an earlier build | 318.3 | 318.5 | One. `max_fee_lift` keeps lanes idle for 74% of the time. |
+| Ten times `R9`; ten times `R4`, in earlier builds | 110.9; 130.9 | 95.9; 87.3 | One each. The providers' gas and blocks. `R4`'s urgent p99 was 1.35 s. |
+| Three chains: Base, Arbitrum, Ethereum | 14.5, 17.8, 72.0 | 10.7, 15.5, 60.5 | One. The window on gas, with three simulated chains on a host that withheld 84 s. |
+| One market; one tag | 11.3; 11.7 | 10.5; 10.9 | One each. Blocks. |
+| Four keys | 15.7 | 10.7 | One. Three lanes, busy for 97% of the time. |
+| `R8`'s crowd fires with the cascade | **22.7** | 10.7 | One. Sifts take the providers' gas, and the window holds lanes for 58% of the time. |
+| Ten times the gas, 40,000 stops | 24.2 | 3.7 | One. The providers' gas, which allows about 22 s. |
+| Roomy | 19.9 to 21.3 | 17.5 to 18.1 | Eight. The window's growth at first, and then blocks. |
+| Roomy, on four shards | **37.3** | 18.1 | One, with 20 stores on the 8 cores, and three elections during the firing. Not traced further. |
+
+The run beside a million stops had landed its cascade, but was cut off during its audit, so it gives no figure.
+
+## What stands in the way
+
+1. **Blocks.** In `R2` only 5% of their gas is empty, and most of that is at the start. Others outbid Kestrel for a sixth, which is 1.8 of the 2.1 s over the limit. Less gas an order is the one large gain left.
+2. **The providers' gas, just behind.** Three allow `R2` about 8.8 s, so it has no slack: whatever takes some of it shows at once. That is a lost provider in `R4`, and sifts in `R8`. A fourth provider should help, and was not tried.
+3. **Calls, for plain orders.** `R1`'s lanes wait for quota for three quarters of the time, at 14 calls an order.
+4. **One batch at a time in a lane.** That binds only under about five keys a shard, of which one is kept for urgent orders.
+5. **Firing,** at about 20 µs a stop on the leader's one thread.
+
+**Not reached:** a cascade in which Kestrel's own cores bind. At 5,300 orders a second the leader held its lock for 39% of the time, which puts one shard's limit near 14,000. One simulated chain cannot fill blocks that fast.
