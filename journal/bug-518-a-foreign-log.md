@@ -6,7 +6,7 @@
 
 **Cause.** The guard wrote nothing before its first call, so that receipt was the same as one in which the member made the log.
 
-**Fix.** Every carrier of version 8 begins with an opening record, and what precedes that is no member's. [The second guard](second-guard.md) logs an empty one.
+**Fix.** Every carrier of version 8 begins with an opening record, and what precedes that is no member's. [The second guard](second-guard.md), since deleted, logged an empty one.
 
 | For a first guard, which cannot change | Verdict |
 |---|---|

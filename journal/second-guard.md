@@ -1,5 +1,7 @@
 # The second guard, and a check that does not grow with its carrier
 
+**The second guard has since been deleted,** since its raise was [unsound](bug-594-parts-of-shared-work.md). Its source is in 43eba55a. The frames, the patience and the opener stay.
+
 **The problem.** With default orders, version 7 takes 64 to 68 s for `R2` on Base, at 4.9 calls an order. [Its floor](honest-benchmarks.md) is about 10.5 s.
 Each member without a `gas_limit` was also simulated alone, on two or three endpoints, so orders queued for quota beside blocks that were a tenth full.
 

@@ -4,7 +4,7 @@ This page is of 2027-01-10, with the second guard, blocked stops, watches and su
 
 ## Still broken
 
-- **[Bug 594](bug-594-parts-of-shared-work.md) is a wrong answer that came with the second guard.** So the gain in speed does rest on a weaker check in that one case.
+- **[Bug 594](bug-594-parts-of-shared-work.md) was a wrong answer that came with the second guard.** It has since been mended, and that guard deleted.
 - [Bug 640](bug-640-a-run-whose-data-moves.md) could miss a watch's trade, and has since been mended. In [bug 611](bug-611-a-large-book-that-sifts-misjudge.md), some blocked stops trade later than in version 7: 13.5 s for 2.4, beside 900 others.
 - [The figures](cascade-figures.md) have the missed targets. Plain orders have gained little.
 - [CI](ci-side-by-side.md) does not fit in 15 minutes.

@@ -21,7 +21,7 @@ Version 8 may change until its release. A field enters the code only with the ru
 | [The whole cost of a guarded order](bug-231-two-tries-one-max-fee.md) | `Spec.CountsOverhead`, `Member.Overhead`, `Seat.Overhead` | `Submission.ShortOfOverhead` |
 | True ends after a deep reorg or a recovery | The reason `undone`, `FeeIncomplete` and `Told` in orders and events, `Event.InRecovery`, `meta.UnnamedFees` | None |
 | [A used key](used-keys.md) | `laneRecord.Start` | `Configure.AcceptNonce` |
-| [The second guard](second-guard.md) | `Manifest.Layout` and `Raise`, `Member.Raisable`, `Supply.Uses`, `Overhead.Raise` | None. The ledger rebuilds a carrier from its manifest, so it knows every layout. |
+| [A member's raise, and the opener](bug-594-parts-of-shared-work.md) | `Member.Raise`, `Manifest.Opened` | None. The ledger rebuilds a carrier from its manifest. |
 | [Halving](halving.md) | Nothing | `Op.Oversized` |
 | [One member's trouble](one-members-trouble.md) | Nothing. The halving of company is counted from `Tries`. | None |
 | [Blocked stops](blocked-stops.md) | `LastCheck.BlockedSince`. The state stays `Waiting`. What blocks a stop is the leader's, and is learnt again after an election. | A `Ruling` blocks, and `Op.Wake` queues the stops that it names. |
