@@ -486,4 +486,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [724](bug-724-a-deadline-that-moves.md) | A deadline that moves left a watch's subject unarmed |
 | [725](bug-725-a-resolver-just-deployed.md) | A resolver that had just been deployed was refused |
 | [726](bug-726-an-unknown-answer-stood-for-a-round.md) | A resolver's unknown answer stood for a whole round |
+| [732](bug-732-a-run-alone-that-fails.md) | A run alone that failed was taken as a measure |
+| [733](bug-733-a-limit-never-tried-alone.md) | A member's limit is never tried alone |
+| [734](bug-734-cheaper-and-dearer-at-once.md) | One member ahead spares work, and another adds some |
 | [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |

@@ -188,7 +188,7 @@ func (c *Carriage) ManifestOf(members []Passage) (manifest order.Manifest, specs
 func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
-	if !p.measureAlone(c.alone[place], answers) {
+	if !p.measureAlone(c.alone[place], place, answers) {
 		return
 	}
 	estimate := p.Uses

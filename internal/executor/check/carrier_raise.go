@@ -64,8 +64,8 @@ func (p *Plan) warm(terms *Carriage, signer common.Address, r *Rider) *simulatio
 	return s
 }
 
-// measureAlone takes a member's run alone, and reports whether that shows its use.
-func (p *Passage) measureAlone(at aloneRun, answers []chain.Answer) bool {
+// measureAlone takes a member's run alone, and reports whether that shows its use. place is its own in the carrier.
+func (p *Passage) measureAlone(at aloneRun, place int, answers []chain.Answer) bool {
 	answer := &answers[at.query]
 	runs := []chain.Answer{at.asRun(answer)}
 	if at.warming != nil {
@@ -81,8 +81,12 @@ func (p *Passage) measureAlone(at aloneRun, answers []chain.Answer) bool {
 		}
 		p.usesAlone += run.Runs[0].GasUsed
 	}
-	if p.RanAlone += runs[0].Runs[0].GasUsed; at.unreached(answer) {
+	switch p.RanAlone += runs[0].Runs[0].GasUsed; {
+	case at.unreached(answer):
 		p.Result = Unfit(answer, tooLittleGas)
+	case place > 0 && !runs[0].Runs[0].Succeeded: // It ended before its work. See journal/bug-732-a-run-alone-that-fails.md.
+		p.Result = unknown("it passes only behind another order, so the gas that it needs is not known")
+		p.Result.InCompany = true
 	}
 	return p.Result.Passed
 }

@@ -1,0 +1,66 @@
+package lane
+
+import (
+	"testing"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/vm/runtime"
+	"github.com/ethereum/go-ethereum/params"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// In these tests the first member cheaply spares the last the work that is due in market 0, and is then refused on chain.
+const cellOfWaiver, cellOfRefusal, cellOfLast, cellNeverSet = 10, 11, 12, 99
+
+func (r *guardRig) waiverOf(due int64) *order.Spec {
+	r.setCell(r.evm, 0, due/55)
+	return r.spec(0, "waiveQuietly", cellOfWaiver, 0, cellOfRefusal)
+}
+
+// expectTradeOrNoSignature mines what is signed. The last member must have traded, if it is in that.
+func (r *guardRig) expectTradeOrNoSignature(specs ...*order.Spec) {
+	r.t.Helper()
+	signed := r.carry(specs...)
+	r.setCell(r.evm, cellOfRefusal, 1)
+	r.evm.Finalise(params.Rules{IsEIP158: true})
+	for _, tx := range r.signed {
+		_, _, err := runtime.Call(r.guard, tx.Call.Data, &runtime.Config{State: r.evm, Origin: r.keeper, Time: r.head.Time, GasLimit: tx.Fees.Gas - chain.IntrinsicGas(tx.Call.Data)})
+		must.Do(r.t, err)
+	}
+	if len(signed) < len(specs)-1 {
+		r.t.Errorf("it signed only %v", signed)
+	} else if len(signed) == len(specs) && r.evm.GetState(r.puppet, cellOfPuppet(cellOfLast)) == (common.Hash{}) {
+		r.t.Error("the last member is signed, and does not trade")
+	}
+}
+
+// Bug 732. Its run alone ends at its condition, and so shows nothing of the work.
+func TestAMemberThatPassesOnlyInCompanyIsCheckedAgainAtTheHead(t *testing.T) {
+	r := newGuardRig(t)
+	last := r.spec(0, "tradeQuietly", cellOfLast, 1, cellNeverSet, cellNeverSet, 0, 0)
+	last.Preconditions = []order.Condition{{Probe: order.Probe{To: r.puppet, Data: r.data("cells", 20)}, Op: order.Gt}}
+	r.expectTradeOrNoSignature(r.waiverOf(1_500_000), r.spec(0, "trade", 20, 1), last)
+	if verdict := r.verdicts[3]; !verdict.InCompany {
+		t.Errorf("its verdict is %+v", verdict)
+	}
+}
+
+// The venue looks for the gas that the work may need, and then has little to do.
+func TestOpenBug733AMemberTradesWhereSharedWorkWantsGasToSpare(t *testing.T) {
+	knownbug.Expect(t, 733, "is signed, and does not trade")
+	const excused = 20
+	r := newGuardRig(t)
+	r.setCell(r.evm, excused, 1)
+	r.expectTradeOrNoSignature(r.waiverOf(2_000_000), r.spec(0, "tradeQuietly", cellOfLast, 1, excused, cellNeverSet, 1, 0))
+}
+
+// The second member makes work due in market 1.
+func TestOpenBug734AMemberTradesWhereOneAheadSparesItWorkAndAnotherAddsSome(t *testing.T) {
+	knownbug.Expect(t, 734, "is signed, and does not trade")
+	r := newGuardRig(t)
+	r.expectTradeOrNoSignature(r.waiverOf(650_000), r.spec(0, "trade", 1, 650_000/55), r.spec(0, "tradeQuietly", cellOfLast, 0b11, cellNeverSet, cellNeverSet, 0, 0))
+}
