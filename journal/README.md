@@ -490,3 +490,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [733](bug-733-a-limit-never-tried-alone.md) | A member's limit is never tried alone |
 | [734](bug-734-cheaper-and-dearer-at-once.md) | One member ahead spares work, and another adds some |
 | [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |
+| [746 to 748](bug-746-half-a-copy-founds-a-shard.md) | A store with half a copy brought its shard back empty, beside a sound backup |

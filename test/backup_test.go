@@ -129,7 +129,7 @@ func TestEveryStoreIsDestroyedAndRestored(t *testing.T) {
 		return append([]string{"restore", "--name", shards[shard].Stores[0].Name, "--key-file", b.keyFile}, flags...)
 	}
 	b.expect(false, "is not empty", restore(0)...)
-	b.expect(false, "are running, and have data", restore(0, "--data-dir", t.TempDir())...)
+	b.expect(false, "are running, and may have more", restore(0, "--data-dir", t.TempDir())...)
 	stores, kept := b.Names(devnet.RoleStore), filepath.Join(b.Dir(), "kept")
 	must.Do(t, b.Kill(stores...))
 	must.Do(t, os.Rename(b.Paths().Data(former), kept))

@@ -15,6 +15,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/node/storeclient"
 	"github.com/kestrel-perps/kestrel/internal/store"
+	"github.com/kestrel-perps/kestrel/internal/store/backup"
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -120,10 +121,11 @@ func (c *storeOpenCmd) Run(ctx context.Context) error {
 
 type storeRecoverCmd struct {
 	storeFlags
-	Unsafe bool `help:"Confirm that the shard's other voters will never run again, and that accepted orders may be lost."`
+	Unsafe       bool `help:"Confirm that the shard's other voters will never run again, and that accepted orders may be lost."`
+	IgnoreBackup bool `help:"Go on though the backup has more than this store, or cannot be read."`
 }
 
-func (c *storeRecoverCmd) Run() error {
+func (c *storeRecoverCmd) Run(ctx context.Context) error {
 	if !c.Unsafe {
 		return errors.New("this can forget accepted orders and signed transactions, so that a repeated order runs twice. " +
 			"If a majority of the shard's disks still exists, start those nodes and run `kestrel store open` instead. To go on, add --unsafe")
@@ -132,11 +134,18 @@ func (c *storeRecoverCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	if err := store.ForceRecover(node); err != nil {
+	var target backup.Target
+	if node.Cluster.Backup.Target != "" && !c.IgnoreBackup {
+		if target, err = backup.OpenToRead(node.Cluster.Backup.Target, config.PathsOf(c.Config)); err != nil {
+			return fmt.Errorf("the backup may have more than this store, and cannot be read: %w. To go on anyway, add --ignore-backup", err)
+		}
+	}
+	kept, err := store.ForceRecover(ctx, node, target)
+	if err != nil {
 		return err
 	}
-	fmt.Printf("%s is now its shard's only voter, and every chain is halted.\n"+
-		"Start it, add voters with `kestrel store replace --new NAME`, and run `kestrel recover`, which leads you through the recovery.\n", c.Name)
+	fmt.Printf("%s is now its shard's only voter, with the log up to index %d, and every chain is halted.\n"+
+		"Start it, add voters with `kestrel store replace --new NAME`, and run `kestrel recover`, which leads you through the recovery.\n", c.Name, kept.Index)
 	return nil
 }
 

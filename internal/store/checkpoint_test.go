@@ -61,7 +61,8 @@ func TestADataDirectoryServesOneProcess(t *testing.T) {
 	restoring := newNode(t.TempDir())
 	defer must.Get(claimDataDir(t.Context(), restoring.DataDir))()
 	_, restoreErr := Restore(t.Context(), restoring, backup.Reading{}, false)
-	for _, err := range []error{ForceRecover(s.node), Run(t.Context(), s.node), restoreErr, Bootstrap(restoring)} {
+	_, recoverErr := ForceRecover(t.Context(), s.node, nil)
+	for _, err := range []error{recoverErr, Run(t.Context(), s.node), restoreErr, Bootstrap(restoring)} {
 		if err == nil || !strings.Contains(err.Error(), "in use") {
 			t.Errorf("got %v", err)
 		}

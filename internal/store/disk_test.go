@@ -116,7 +116,7 @@ func TestANewerFormatIsRefused(t *testing.T) {
 		"entry": func(t *testing.T, dataDir string) {
 			s := openIn(t, dataDir)
 			_, cfg, err := replicaConfig(s.node)
-			must.Do(t, cmp.Or(err, replica.ForceRecover(cfg, s.Durable(), []byte{99}), s.disk.close()))
+			must.Do(t, cmp.Or(err, replica.ForceRecover(cfg, s.Durable(), []byte{99}, func(_, _ uint64) error { return nil }), s.disk.close()))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

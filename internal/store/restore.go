@@ -119,11 +119,11 @@ func Restore(ctx context.Context, node *config.Node, from backup.Reading, partia
 	return restored, renameDurably(filepath.Join(work, stateDir), filepath.Join(home, stateDir))
 }
 
-// noneRunning keeps a restore from taking the place of stores that still have the data.
+// noneRunning keeps a restore from taking the place of stores that may still have the data.
 func noneRunning(ctx context.Context, cfg replica.Config) error {
 	if running := replica.Running(ctx, cfg); len(running) > 0 {
-		return fmt.Errorf("these stores of the shard are running, and have data: %s. An empty store rejoins them by itself; "+
-			"if they are too few to serve, `kestrel store force-recover` loses less than a restore. To restore anyway, stop them", strings.Join(running, ", "))
+		return fmt.Errorf("these stores of the shard are running, and may have more than the backup: %s. An empty store rejoins them by itself. "+
+			"If they are too few to serve, stop them and try `kestrel store force-recover`, which refuses if a restore would lose less", strings.Join(running, ", "))
 	}
 	return nil
 }

@@ -246,26 +246,3 @@ func Bootstrap(node *config.Node) error {
 	defer release()
 	return replica.Bootstrap(cfg)
 }
-
-// ForceRecover makes a stopped node its shard's only voter. It is unsafe, since whatever only the
-// others held is lost, so it pauses every chain.
-func ForceRecover(node *config.Node) error {
-	self, cfg, err := replicaConfig(node)
-	if err != nil {
-		return err
-	}
-	release, err := claimDataDir(context.Background(), node.DataDir)
-	if err != nil {
-		return err
-	}
-	defer release()
-	s, err := open(node, self.Shard)
-	if err != nil {
-		return err
-	}
-	halt := ledger.Encode(&ledger.Command{
-		Time: order.TimeOf(time.Now()), Margin: order.Margin{Disputed: true},
-		Ops: []ledger.Op{ledger.BeginRecovery("the store was force-recovered, so the journal may have lost data", order.TimeOf(time.Now()), 0)},
-	})
-	return errors.Join(replica.ForceRecover(cfg, s.Durable(), halt), s.disk.close())
-}

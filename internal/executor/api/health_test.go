@@ -55,6 +55,15 @@ func TestEachTroubleSaysWhereItIsAndWhatToDo(t *testing.T) {
 	}
 }
 
+func TestNobodyIsToldToStartAStoreThatIsCatchingUp(t *testing.T) {
+	overviews := []*wire.Overview{{Warnings: []wire.Warning{{Kind: wire.CatchingUp, Node: "copying"}}}}
+	stores := []client.Store{{Node: client.Node{Name: "copying"}}, {Node: client.Node{Name: "dead"}}}
+	got := troublesOf(&client.Status{Shards: []client.Shard{{Leader: "up", Stores: stores}}, Warnings: warningsOf(overviews)}, overviews)
+	if len(got) != 2 || !strings.HasPrefix(got[0].Advice, "Wait") || !strings.HasPrefix(got[1].Advice, "Start it") {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestTheAdviceForAHaltFitsItsCause(t *testing.T) {
 	if got := diagnose(wire.Halted, "the store was restored from a backup"+wire.RecoveryHint).Advice; !strings.Contains(got, "kestrel recover") || strings.Contains(got, "active") {
 		t.Errorf("during a recovery: %s", got)

@@ -76,7 +76,8 @@ func (s *server) status(x *exchange) *client.Problem {
 	status.Executors, status.Signers, status.History = executors, signers, historyOf(answered)
 	status.Funds, status.Watches = fundsOf(answered), watchesOf(overviews)
 	status.Suspensions = suspensionsOf(overviews, false)
-	status.Warnings, status.Troubles = warningsOf(answered), troublesOf(&status, answered)
+	status.Warnings = warningsOf(answered)
+	status.Troubles = troublesOf(&status, answered)
 	status.Health = client.Healthy
 	if len(status.Warnings)+len(status.Troubles) > 0 {
 		status.Health = client.Degraded

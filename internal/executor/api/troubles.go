@@ -16,7 +16,7 @@ var passing = []wire.Health{wire.Starting, wire.Reconciling, wire.Draining, wire
 // troublesOf lists every reason but its warnings for which a cluster is not healthy. overviews are the shards' that answered.
 func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []client.Warning) {
 	for _, shard := range status.Shards {
-		troubles = append(troubles, shardTroubles(&shard)...)
+		troubles = append(troubles, shardTroubles(&shard, status.Warnings)...)
 	}
 	if len(overviews) == 0 {
 		return troubles // Only a leader knows who is connected.
@@ -74,7 +74,7 @@ func troubleOf(chainID uint64, d client.Diagnosis, halt, version string, changed
 	return client.Warning{Kind: d.Health, Urgent: !slices.Contains(passing, health), ChainID: chainID, Detail: d.Detail, Why: d.Why, Advice: d.Advice}
 }
 
-func shardTroubles(shard *client.Shard) []client.Warning {
+func shardTroubles(shard *client.Shard, warnings []client.Warning) []client.Warning {
 	if shard.Leader == "" {
 		detail := shard.Problem
 		if name := fmt.Sprint("shard ", shard.Shard); !strings.HasPrefix(detail, name) {
@@ -95,11 +95,14 @@ func shardTroubles(shard *client.Shard) []client.Warning {
 			spare++
 		}
 	}
-	troubles := nodesDown("store", stores, "Or it has stored nothing new for 5 s, as while it is catching up. Its shard runs while a majority of its stores does.")
+	troubles := nodesDown("store", stores, "Or it has stored nothing new for 5 s. Its shard runs while a majority of its stores does.")
 	for i := range troubles {
 		troubles[i].Detail = fmt.Sprintf("shard %d can lose %d more", shard.Shard, spare)
 		if spare <= 0 {
 			troubles[i].Detail = fmt.Sprintf("shard %d stops if it loses another", shard.Shard)
+		}
+		if j := slices.IndexFunc(warnings, func(w client.Warning) bool { return w.Kind == string(wire.CatchingUp) && w.Node == troubles[i].Node }); j >= 0 {
+			troubles[i].Why, troubles[i].Advice = warnings[j].Why, warnings[j].Advice
 		}
 	}
 	return troubles

@@ -1,14 +1,19 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A series replaces its parent if it holds all that the parent does. Each series that none replaces ends a
 // history. With more than one, each has something that the others lack, and only a person can choose.
+
+var errNoBase = errors.New("the target holds no base here; check the target, and the id in cluster.toml")
 
 // History is a series that a restore could read.
 type History struct {
@@ -106,7 +111,7 @@ func (c *catalog) choose(name string) (*series, error) {
 	named := slices.IndexFunc(based, func(s *series) bool { return c.nameOf(s) == strings.TrimLeft(name, "0") })
 	switch whole, _ := c.histories(); {
 	case len(based) == 0:
-		return nil, errors.New("the target holds no base here; check the target, and the id in cluster.toml")
+		return nil, errNoBase
 	case named >= 0:
 		return based[named], nil
 	case name != "":
@@ -116,4 +121,21 @@ func (c *catalog) choose(name string) (*series, error) {
 	default:
 		return whole[0], nil
 	}
+}
+
+// Furthest returns the last place that any series could be restored to. It goes by the objects' names, and needs no key.
+func (s Shelf) Furthest(ctx context.Context) (furthest wire.LogPlace, err error) {
+	found, err := s.catalog(ctx)
+	if err != nil {
+		return furthest, err
+	}
+	for _, series := range found.series {
+		if place := (wire.LogPlace{Generation: series.generation, Index: series.reach()}); len(series.bases) > 0 && furthest.Before(place) {
+			furthest = place
+		}
+	}
+	if furthest == (wire.LogPlace{}) {
+		return furthest, errNoBase
+	}
+	return furthest, nil
 }

@@ -45,7 +45,7 @@ func (cfg Config) visit(ctx context.Context, m Member, ours hello, use func(*lin
 	return use(c, theirs)
 }
 
-// Running names the members that answer and hold data.
+// Running names the members that answer and have joined the shard. One that is still copying may have no data.
 func Running(ctx context.Context, cfg Config) []string { return cfg.running(ctx, cfg.Members) }
 
 func (cfg Config) running(ctx context.Context, members []Member) []string {

@@ -84,11 +84,11 @@ func TestForceRecoverBesideRunningStores(t *testing.T) {
 	c.agree(c.commit(5, 10))
 	h := c.hosts[0]
 	c.kill(h)
-	wantError(t, ForceRecover(c.config(h), 0, nil), "running with data: store-2, store-3")
+	wantError(t, ForceRecover(c.config(h), 0, nil, anyReach), "running: store-2, store-3")
 
 	// The command cannot see stores that are cut off. They stop serving once they meet the new generation.
 	h.cut.Store(true)
-	must.Succeed(ForceRecover(c.config(h), 0, nil))
+	must.Succeed(ForceRecover(c.config(h), 0, nil, anyReach))
 	h.cut.Store(false)
 	c.start(h)
 	for _, other := range c.hosts[1:] {

@@ -216,8 +216,8 @@ func found(cfg Config, first consensus.Write) error {
 // applies before it next leads. durable is the machine's Durable index.
 //
 // It is unsafe: entries that only other nodes held are lost. Those nodes are refused until their disks are emptied and
-// Replace adds them again. It refuses while one of them runs.
-func ForceRecover(cfg Config, durable uint64, data []byte) error {
+// Replace adds them again. It refuses while one of them runs. approve has the last word, and is told how far this node reaches.
+func ForceRecover(cfg Config, durable uint64, data []byte, approve func(generation, index uint64) error) error {
 	return rewrite(cfg, func(log *wal.Log, self Member) (consensus.Write, error) {
 		w, err := consensus.Recover(log, self, durable, generationAfter(0), data)
 		if err != nil {
@@ -225,11 +225,11 @@ func ForceRecover(cfg Config, durable uint64, data []byte) error {
 		}
 		others := slices.DeleteFunc(slices.Clone(cfg.Members), func(m Member) bool { return m == self })
 		if running := cfg.running(context.Background(), others); len(running) > 0 {
-			return consensus.Write{}, fmt.Errorf("other stores of this shard are running with data: %s. "+
+			return consensus.Write{}, fmt.Errorf("other stores of this shard are running: %s. "+
 				"If a majority of the voters still has its disks, start them all, and run `kestrel store open` if they wait: that loses nothing. "+
 				"Otherwise stop them, and recover from the one with the newest data", strings.Join(running, ", "))
 		}
-		return w, nil
+		return w, approve(log.State().Roster.Generation, max(durable, log.LastIndex()))
 	})
 }
 

@@ -305,17 +305,19 @@ func TestReplaceRefuses(t *testing.T) {
 	wantError(t, c.follower().node.Replace(t.Context(), "store-1", fresh), "not the leader")
 }
 
+func anyReach(_, _ uint64) error { return nil }
+
 func TestForceRecover(t *testing.T) {
 	c := newCluster(t, 3, nil)
 	before := c.commit(5, 10)
 	c.agree(before)
 	survivor, stale := c.hosts[0], c.hosts[1]
 	survivor.machine.save()
-	wantError(t, ForceRecover(c.config(survivor), 0, nil), "in use")
+	wantError(t, ForceRecover(c.config(survivor), 0, nil, anyReach), "in use")
 	for _, h := range c.hosts {
 		c.kill(h)
 	}
-	must.Succeed(ForceRecover(c.config(survivor), survivor.machine.Durable(), []byte("pause")))
+	must.Succeed(ForceRecover(c.config(survivor), survivor.machine.Durable(), []byte("pause"), anyReach))
 	c.start(survivor)
 	c.leader()
 	if got := survivor.machine.atLead; got.Last != "pause" || got.Count != before.Count+1 {
@@ -330,7 +332,7 @@ func TestForceRecover(t *testing.T) {
 	}
 	c.kill(stale)
 	must.Succeed(os.RemoveAll(stale.dir))
-	wantError(t, ForceRecover(c.config(stale), 0, nil), "disk is empty")
+	wantError(t, ForceRecover(c.config(stale), 0, nil, anyReach), "disk is empty")
 	c.start(stale)
 	c.replace("", stale)
 	c.agree(c.commit(5, 10))
@@ -349,7 +351,7 @@ func TestNobodyIsSupersededByAProcessFromBeforeAForcedRecovery(t *testing.T) {
 	for _, h := range c.hosts {
 		c.kill(h)
 	}
-	must.Succeed(ForceRecover(c.config(survivor), 0, []byte("pause")))
+	must.Succeed(ForceRecover(c.config(survivor), 0, []byte("pause"), anyReach))
 	must.Succeed(os.RemoveAll(emptied.dir))
 	c.start(survivor)
 	c.start(emptied)

@@ -38,8 +38,12 @@ func Refound(members []Member, at Position, generation uint64, data []byte) Writ
 // then commits data. applied is the machine's Durable index. Whatever only other disks held is lost.
 func Recover(disk Disk, self Member, applied, generation uint64, data []byte) (Write, error) {
 	s, last := disk.State(), disk.LastIndex()
-	if s.Roster.Generation == 0 {
-		return Write{}, errors.New("this node's disk is empty: recover from the node with the newest data")
+	switch {
+	case s.Roster.Generation == 0, max(applied, last) == 0: // A roster comes with the gate, long before a copy is whole.
+		return Write{}, errors.New("this node's disk is empty, or has only part of a copy: recover from the node with the newest data, " +
+			"or run `kestrel restore` if none has any")
+	case applied < s.Base.Index:
+		return Write{}, fmt.Errorf("this node's state stops at index %d, but its log starts after %d: recover from another, or run `kestrel restore`", applied, s.Base.Index)
 	}
 	// The log is cut at the machine's index, so that new members copy the state that this node really has.
 	var w Write

@@ -21,7 +21,13 @@ type census struct {
 	behind []string
 	term   uint64   // the highest reported
 	floor  Position // the longest log
+	// awaitsEntries says that one of those behind has a floor.
+	awaitsEntries bool
 }
+
+// bereft reports whether the shard is known to have had entries, and no log has one. That is so when all that is left is a
+// voter which had yet to copy the others. To open would begin the shard's history again, beside a backup that may have all of it.
+func (s census) bereft() bool { return s.awaitsEntries && s.floor.Index == 0 }
 
 // electorate names the voters of every roster that may be in force.
 func (c *Core) electorate() []string {
@@ -57,7 +63,7 @@ func (c *Core) census() (s census) {
 		case r == nil:
 			s.missing = append(s.missing, name)
 		case r.Term == 0, s.floor.Less(r.Floor): // Every gate that opens raises the term.
-			s.behind = append(s.behind, name)
+			s.behind, s.awaitsEntries = append(s.behind, name), s.awaitsEntries || r.Floor.Index > 0
 		}
 	}
 	return s
@@ -75,7 +81,7 @@ func (c *Core) spares(s census, standing Standing) bool {
 // poll opens the gate without a leader, if enough voters have reported.
 func (c *Core) poll() {
 	s := c.census()
-	if !c.mayOpen() || len(s.missing) > 0 && !c.excused(s) {
+	if !c.mayOpen() || s.bereft() || len(s.missing) > 0 && !c.excused(s) {
 		return
 	}
 	for _, name := range s.missing {
