@@ -93,7 +93,7 @@ func (w *world) goBack(m *moment, announced bool) {
 // restored returns the disk that a restore makes of the checker's log.
 func (w *world) restored() (s storage) {
 	log, saved := w.checker.log, new(memdisk.Disk)
-	state := must.Get(ledger.Open(saved, w.shard, len(w.shards)))
+	state := w.openLedger(saved)
 	for _, entry := range log[1:] {
 		state.Apply(entry.Index, must.Get(ledger.Decode(entry.Data)))
 	}

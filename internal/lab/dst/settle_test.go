@@ -61,7 +61,7 @@ func TestHealingEndsANodesLag(t *testing.T) {
 
 func (w *world) settle() {
 	inEveryShard((*world).heal)(w)
-	w.recover(w.reopenedDelay())
+	w.recover(w.reopenedDelay() + mostFenced*w.ending.Each)
 }
 
 // drainTime is how much longer than recoveryLimit the open orders may take on full chains. They are sure of a

@@ -105,10 +105,8 @@ func (s *store) crash() {
 }
 
 func (s *store) load() {
-	var err error
 	s.disk = s.machine.flushed.clone()
-	s.ledger, err = ledger.Open(s.disk, s.w.shard, len(s.w.shards))
-	must.Succeed(err)
+	s.ledger = s.w.openLedger(s.disk)
 }
 
 func (s *store) diskDelay() time.Duration {

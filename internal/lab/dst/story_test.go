@@ -84,8 +84,13 @@ type hindrances struct {
 func (k *checker) noteHindrances(state *ledger.Ledger, command *ledger.Command) {
 	h := &k.hindrances
 	var standing []scope
+	for _, c := range k.w.chains { // One may be paused before it has a lane.
+		if chain := state.Chain(c.ID); chain != nil && (chain.Mode != order.Active || chain.Halt != "") {
+			standing = append(standing, scope{cause: order.ByPause, chainID: c.ID})
+		}
+	}
 	for _, ln := range state.Lanes() {
-		if chain := state.Chain(ln.ID.ChainID); ln.ModeOn(chain) != order.Active || ln.Halt != "" || chain.Halt != "" {
+		if ln.ModeOn(state.Chain(ln.ID.ChainID)) != order.Active || ln.Halt != "" {
 			standing = append(standing, scope{cause: order.ByPause, chainID: ln.ID.ChainID})
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
 )
 
@@ -64,6 +65,8 @@ type universe struct {
 	trace   io.Writer
 	// phase is how far into a second the run begins, and so how much its blocks' timestamps round off.
 	phase time.Duration
+	// ending, unless zero, is every ledger's.
+	ending ledger.Ending
 
 	shards     []*world
 	chains     []*modelChain

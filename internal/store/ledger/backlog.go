@@ -20,16 +20,23 @@ const (
 	maxBacklogRest = 100 * time.Millisecond
 )
 
+// Ending is the pace at which final orders end. Stores that differ in it fork, so only the simulation sets another.
+type Ending struct {
+	LongBacklog uint64
+	PerApply    int
+	Each        time.Duration
+}
+
 // settlementsDue returns how many orders this command may end, besides two for each that it has created.
 func (l *Ledger) settlementsDue() int {
 	if l.now < l.meta.SettleAt && l.meta.SettleAt <= l.now.Add(maxBacklogRest) {
 		return 0
 	}
-	return settlementsPerApply
+	return l.Ending.PerApply
 }
 
 func (l *Ledger) paces(waiting uint64) bool {
-	return l.version >= pacesBacklogFrom && waiting > LongBacklog
+	return l.version >= pacesBacklogFrom && waiting > l.Ending.LongBacklog
 }
 
 // chainsToSettle puts a chain with a backlog last, so that the others' orders do not wait for it.
@@ -51,6 +58,6 @@ func (c *chain) slotsToSettle() (slots order.Nonce) {
 // paceSettlements makes later commands rest for the orders that this one has ended, of those that were waiting.
 func (l *Ledger) paceSettlements(waiting uint64, created int) {
 	if ended := int(waiting) - int(l.meta.Counts[order.Included]) - 2*created; l.paces(waiting) && ended > 0 {
-		l.meta.SettleAt = l.now.Add(min(time.Duration(ended)*backlogPace, maxBacklogRest))
+		l.meta.SettleAt = l.now.Add(min(time.Duration(ended)*l.Ending.Each, maxBacklogRest))
 	}
 }

@@ -14,6 +14,8 @@ import (
 
 // Ledger is one shard's state.
 type Ledger struct {
+	Ending Ending
+
 	disk          Disk
 	shard, shards int
 	meta          meta

@@ -15,6 +15,7 @@ const loadChunk = 8192
 func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	l := &Ledger{
 		disk: disk, shard: shard, shards: shards, meta: meta{Shards: shards},
+		Ending:     Ending{LongBacklog: LongBacklog, PerApply: settlementsPerApply, Each: backlogPace},
 		chains:     map[uint64]*chain{},
 		orders:     orderCache{byID: entries{}},
 		groups:     map[string]*cachedGroup{},
