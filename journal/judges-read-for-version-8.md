@@ -92,3 +92,24 @@ Three things are still looser than they might be:
 - `checkTold` lets any fault excuse a wrong block or value, even a node's death. A record does not say which faults touch an endpoint.
 - The simulation judges no story after a rollback or an upgrade, and lets any run blame its `source`.
 - It excuses a run's cancellation by any block from a finality before its answer. For a stop that has just opened, one of those owes nothing.
+
+## A third reading: the ledger's new rules, catching up, and five changed tests
+
+A third reader, a model, read stories, paced ends, shrinking, urgent firing and fetching. It found no loss, double or fork.
+
+- **Version 7.** The released logs show only that this build applies the old one's entries. So the other way was tried too, once and by hand. This build's simulation ran 380 seeds at version 7, half of them guarded, and 713c57ee replayed their logs.
+  All 191,000 entries had the same checksums and effects in both builds, and the saved states matched.
+- **Paced ends** had no invariant, since no world fills one entry's 256. `TestPacedEndsSeeds` now ends one order at a time, under all the judges. 240 seeds pass.
+  It catches a `SettleAt` that a restart forgets, in 7 seeds of 16, and an `oco` set that takes a final slot for an ended one, in 1 of 40.
+  At first it rested up to 100 ms for each order. Then 13 seeds of 960 were too slow, and those that were looked into were ending the no-ops of their fences. It now rests for less, and allows time for those.
+- **Catching up** was only read. A copy cannot drop an acknowledged entry, since Raft keeps a log that matches it. A leader that steps down only lets the gate's poll run, whose rules have not changed.
+
+| Change | Verdict |
+|---|---|
+| `TestBadSnapshotChangesNothing` looks for files, and no longer for any name | Right, since two directories now stay. It would miss an empty one, which the next transfer removes. |
+| The time to drain (fe14dc3d) | Right. Every old case keeps its answer. Its busy second chain is gone, since the pace is now counted by chain. |
+| The rehearsal's 15 for 16 (a115b2b8) | Right. The test now cancels one order itself, and the report must show that. |
+| The old logs' 3 s and 5 s (4c72b44f) | Stricter: the same progress in less time |
+| The stories' `unread` (a18fad12) | **Looser than it might be.** Any stop may blame it, for any time. Only the scenarios of `late_causes_test.go` bound it. |
+
+**The stories' judge was wrong in one case.** It saw a chain's pause only through the chain's lanes, so it objected to two true stories of chains that were paused before they had any. It now looks at the chain too.
