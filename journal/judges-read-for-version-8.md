@@ -113,3 +113,17 @@ A third reader, a model, read stories, paced ends, shrinking, urgent firing and 
 | The stories' `unread` (a18fad12) | **Looser than it might be.** Any stop may blame it, for any time. Only the scenarios of `late_causes_test.go` bound it. |
 
 **The stories' judge was wrong in one case.** It saw a chain's pause only through the chain's lanes, so it objected to two true stories of chains that were paused before they had any. It now looks at the chain too.
+
+## The tests of bugs 212, 416 and 571
+
+An independent tester, a model, read these.
+
+| Change | Verdict |
+|---|---|
+| One test replaces those of bugs 212 and 416 (aadfbb50) | Stricter. It lets no order pass, in 20 cases where there was one. It counts signatures and not checks, which is what is promised. It fails if the recall is left out, and also if the passing orders are kept. |
+| Bug 571's expected failure became a test (99ba0141) | As strict, with the same load and limit, and a stated quota too. The sample of mixes lost its exception. |
+| Its search became a sweep of 4 seeds (ed6f3796) | The same judge, and it now runs in CI. 200 other seeds passed. |
+| The search of 16 lines at 25 calls a second was deleted (99ba0141) | It never ran in CI. Put back for one run, it passed all its 300 seeds. |
+
+Two things are thin. The scheduler's rig calls `InTurn` only for plain orders. On real processes, one run with 1,260 guarded orders had every urgent one that was not `exclusive` in the first block after an outage.
+And four seeds would catch bug 571 as it first was, but seldom its remains, which showed once in 160.
