@@ -6,8 +6,10 @@
 
 **Cause.** Both runs of its trial are in company, and find no work. [Its run alone](bug-594-parts-of-shared-work.md) has all the gas there is, so it shows what the call uses, and not what it needs.
 
-**What a fix needs.** A second run alone, with the limit. The runs alone are already most of [what providers run](provider-gas.md). It has not been tried.
+**Mended in part.** A member without a tight `max_fee` now starts from the widest limit of those that ran ahead. That covers work which one of them did on the same terms, and costs no run. It misses work that they cleared by another path, as in the tester's case.
 
-**Test.** `TestOpenBug733AMemberTradesWhereSharedWorkWantsGasToSpare` is expected to fail.
+**What a whole fix needs.** A second run alone, with the limit, in the same call as the first so that both meet the same warm storage. That is 815,000 gas a member for 570,000, and [providers' gas](provider-gas.md) already binds. By arithmetic `R2` on Base would take 13 s or more, and `R4` about 19 s. It has not been built.
+
+**Test.** `TestOpenBug733AMemberTradesWhereSharedWorkWantsGasToSpare` is expected to fail. `TestAMemberHasTheLimitThatOneAheadNeededForTheWorkThatItMayLeave` has the mended part.
 
 **Why no test saw it.** The random venue wants its spare gas whether or not work is due.

@@ -159,10 +159,14 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		p.Unreached, p.Shared = p.Unreached || unreached, p.Shared || unanswered
 		before += p.Uses
 	}
+	var widest uint64
 	for i := range passages {
 		p := &passages[i]
 		if p.Result.Passed && !p.Unreached && p.Spec.GasLimit == 0 {
-			c.size(p, i, answers)
+			c.size(p, i, widest, answers)
+		}
+		if p.trace.ran {
+			widest = max(widest, p.member.Call.Gas-p.raise)
 		}
 		if p.Result.Passed && !p.Unreached && !p.Untried {
 			c.fit(p, answers)
@@ -184,8 +188,8 @@ func (c *Carriage) ManifestOf(members []Passage) (manifest order.Manifest, specs
 	return manifest, specs
 }
 
-// size chooses a member's gas limit, by the same trial as a plain call's.
-func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
+// size chooses a member's gas limit, by the same trial as a plain call's. widest is the highest that has been tried for one that ran ahead.
+func (c *CarrierCheck) size(p *Passage, place int, widest uint64, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
 	if !p.measureAlone(c.alone[place], place, answers) {
@@ -211,6 +215,9 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	limit, sign := sizing.Limit(trial)
 	if sign && c.terms.raises() {
 		p.raise = p.raised(&sizing, limit) - limit
+		if wider := p.inCompany(&sizing, max(limit, widest)); widest > 0 && c.terms.roomy(p, wider) {
+			p.raise = wider - limit
+		}
 	}
 	p.Result.Gas, p.member.Call.Gas, p.Untried = limit+p.raise, limit+p.raise, !sign
 }

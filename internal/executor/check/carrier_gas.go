@@ -169,5 +169,8 @@ func (c *Carriage) Limit(members []Passage, calldata []byte) uint64 {
 	return min(c.need(members, calldata), c.Cap)
 }
 
+// Holds reports whether a carrier within max_gas reaches all of some members. Their raises were in no simulation, so it may not.
+func (c *Carriage) Holds(members []Passage) bool { return c.need(members, nil) <= c.Signable }
+
 // hasReservoir reports whether gas over the cap on a transaction would pay for storage unseen, as it does from Glamsterdam on.
 func (c *Carriage) hasReservoir() bool { return c.SlotPrice > 2*params.SstoreSetGas }

@@ -102,6 +102,12 @@ func (p *Passage) raised(sizing *Sizing, tried uint64) uint64 {
 	return min(max(tried+p.usesAlone-p.Uses, sizing.Margin(p.usesAlone, p.Spec.Call.Data)), max(p.most, tried))
 }
 
+// inCompany is raised for a member that need not save gas, and has others ahead. One of them may add to its work while another leaves
+// it some, so it has room for both its uses. And their work may want far more gas than it takes, so it starts from the widest of their limits.
+func (p *Passage) inCompany(sizing *Sizing, widest uint64) uint64 {
+	return min(max(p.raised(sizing, widest), sizing.Margin(p.Uses+p.usesAlone, p.Spec.Call.Data)), p.most)
+}
+
 // roomy reports whether a member need not save gas: it has no max_fee, or one that amply covers this limit.
 func (c *Carriage) roomy(p *Passage, limit uint64) bool {
 	priced := *p

@@ -201,7 +201,7 @@ func (c *carrying) admits(p *check.Passage) bool {
 // add makes a carrier of as many of some members as max_gas allows, and the lane can pay for. The rest return to the queue.
 func (c *carrying) add(members []check.Passage) {
 	for ; len(members) > 0; members = members[:len(members)/2] {
-		for len(members) > 1 && c.terms.Limit(members, nil) > c.terms.Signable {
+		for len(members) > 1 && !c.terms.Holds(members) {
 			members = members[:len(members)-1]
 		}
 		tx, nextTicket, delay := c.build(members)

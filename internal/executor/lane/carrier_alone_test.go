@@ -49,6 +49,21 @@ func TestAMemberThatPassesOnlyInCompanyIsCheckedAgainAtTheHead(t *testing.T) {
 	}
 }
 
+// Here the first member does the work, which wants gas to spare, and so has shown what limit that takes.
+func TestAMemberHasTheLimitThatOneAheadNeededForTheWorkThatItMayLeave(t *testing.T) {
+	for _, stated := range []uint64{0, 3_000_000} {
+		r := newGuardRig(t)
+		r.setCell(r.evm, 0, 1000)
+		specs := []*order.Spec{r.spec(stated, "tradeIfAmple", cellOfWaiver, 2_000_000, cellOfRefusal), r.spec(0, "tradeIfAmple", cellOfLast, 2_000_000, cellNeverSet)}
+		if stated == 0 {
+			r.expectSigned(r.carry(specs...))
+		}
+		if r.expectTradeOrNoSignature(specs...); len(r.signed[0].Manifest.Members) != len(specs) {
+			t.Errorf("it signed %+v", r.signed)
+		}
+	}
+}
+
 // The venue looks for the gas that the work may need, and then has little to do.
 func TestOpenBug733AMemberTradesWhereSharedWorkWantsGasToSpare(t *testing.T) {
 	knownbug.Expect(t, 733, "is signed, and does not trade")
@@ -58,9 +73,17 @@ func TestOpenBug733AMemberTradesWhereSharedWorkWantsGasToSpare(t *testing.T) {
 	r.expectTradeOrNoSignature(r.waiverOf(2_000_000), r.spec(0, "tradeQuietly", cellOfLast, 1, excused, cellNeverSet, 1, 0))
 }
 
-// The second member makes work due in market 1.
-func TestOpenBug734AMemberTradesWhereOneAheadSparesItWorkAndAnotherAddsSome(t *testing.T) {
-	knownbug.Expect(t, 734, "is signed, and does not trade")
+// Bug 734. The second member makes work due in market 1.
+func TestAMemberTradesWhereOneAheadSparesItWorkAndAnotherAddsSome(t *testing.T) {
 	r := newGuardRig(t)
 	r.expectTradeOrNoSignature(r.waiverOf(650_000), r.spec(0, "trade", 1, 650_000/55), r.spec(0, "tradeQuietly", cellOfLast, 0b11, cellNeverSet, cellNeverSet, 0, 0))
+}
+
+func TestOpenBug734TheSameWithATightMaxFee(t *testing.T) {
+	knownbug.Expect(t, 734, "is signed, and does not trade")
+	r := newGuardRig(t)
+	last := with(r.spec(0, "tradeQuietly", cellOfLast, 0b11, cellNeverSet, cellNeverSet, 0, 0), payingAtMost(params.Ether/10_000))
+	specs := []*order.Spec{r.waiverOf(650_000), r.spec(0, "trade", 1, 650_000/55), last}
+	r.carry(specs...) // It asks for a tight limit.
+	r.expectTradeOrNoSignature(specs...)
 }
