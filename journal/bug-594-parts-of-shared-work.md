@@ -21,7 +21,7 @@ The failures are of 200 seeds with eight states each, where no venue wants spare
 |---|---|---|---|---|
 | The second guard | 14 | 11.3, 10.0 | 161,200 | The bug |
 | It also undoes, in a frame, a member that is far dearer behind others (da353f8d) | 8 | 11.9, 10.0 | 163,300 | Built, and lost. A venue that looks at its gas first is no dearer when it declines. |
-| **Each member runs alone, in frames of its carrier's one call** | 0 | 15.0, 15.2 at first, and [then](provider-gas.md) 11.5, 10.2 to 11.0 | 161,200 | Kept. With spare gas wanted too, it passes 400 seeds. |
+| **Each member runs alone, in frames of its carrier's one call** | 0 | 15.0, 15.2 at first, and [then](provider-gas.md) about 11.6, and 10.2 to 11.4 | 161,200 | Kept. With spare gas wanted too, it passes 400 seeds. |
 | Runs in groups of four, whose sum bounds each | | | | Not built. It takes a third less gas, and misses the cheap call. |
 | Runs alone on one endpoint | | | | Not built. One endpoint's word would choose a limit. |
 | The guard undoes a member unless it uses exactly its simulated gas, and only such members then run alone | | | | Not built. It is as sound as the trial, and would keep the old speed on the benchmark's venue, whose gas never varies. On one whose gas does, it would undo the first blocks of a cascade. |

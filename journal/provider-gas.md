@@ -46,8 +46,9 @@ On Ethereum a cascade has about 40 carriers, and most calls are made whatever th
 
 | Case | Before the fix | Now | Target |
 |---|---|---|---|
-| `R2` on Base | 11.3 s | 11.4 to 11.7 s, and **12.3 s** | 11.6 to 11.8 s |
-| Enforced | 9.9 s, 0.29 calls | **10.2 to 11.0 s, 0.30 to 0.38,** and up to 13.2 s | 9.9 s, 0.3 |
+| `R2` on Base | 11.3 s | 11.4 to 11.7 s, and **11.9 and 12.3 s** | 11.6 to 11.8 s |
+| Enforced | 9.9 s, 0.29 calls | **10.2 to 11.4 s, 0.30 to 0.38,** and up to 13.2 s | 9.9 s, 0.3 |
+| `R2` on Nitro | 7.7 s | **11.4 s.** The providers' gas alone takes 8.6 s. | 8.5 s |
 | `R2` on Ethereum | 72, 84 and 84 s | 60, 84 and 84 s | Met |
 | `R4` on Base, other orders | 12.1 s | **15.0 s** | `R2` and 2 s |
 | `R7` on Aave | 48.1 s, 0.56 calls | **48.0 s, 0.58** | 46.6 s, 0.5 |
