@@ -30,6 +30,8 @@ I expected the frame on chain to close the family. It halved it.
 
 ## What is signed
 
+Bugs [733](bug-733-a-limit-never-tried-alone.md) and [734](bug-734-cheaper-and-dearer-at-once.md) have since added a second run alone, and changed this raise.
+
 The limit that passes its trial in company is raised by what the member used more alone, and by its updates' use. It is at least the usual margin on the run alone. So the member keeps its spare gas too, which version 7 did not give it, and dear shared work costs no second check.
 
 The leader learns a function's limit from what was signed, so a raise would have grown with each carrier. `Member.Raise` therefore says which part it is. The ledger keeps that only from version 8. Until then the estimate covers the run alone, as in version 7.
@@ -42,6 +44,6 @@ A path in assembly for simple members took 3,794 (a3686788). That is 1.1% of `R2
 A check takes 570,000 gas a member on each of two endpoints, for 320,000. [The figures](provider-gas.md) have the targets that this misses.
 Where runs cannot share a call, each run alone is a call, as in version 7. That is with no state overrides, under a cap of 25M, and from Glamsterdam on, where a larger call would hide what storage costs.
 
-**Not covered, as in version 7:** bugs [733](bug-733-a-limit-never-tried-alone.md) and [734](bug-734-cheaper-and-dearer-at-once.md), and work that one member makes and another clears in the check, where only the first then runs. A stranger's transaction can do the same.
+**Not covered, as in version 7:** work that one member makes and another clears in the check, where only the first then runs. A stranger's transaction can do the same.
 
 The scripts of bugs 28, 34 and 222 to 224 pass, unchanged.

@@ -43,7 +43,7 @@ But the guarantees promise that check, and [bug 600](bug-600-enforced-on-an-old-
 
 ## Evidence
 
-- `TestEnforcedConditionsChangeNothingOfWhatIsSignedButItsRaises` has a lane check random carriers on the guard's bytecode, at a venue that swallows a lack of gas. With conditions that read the calls' own storage, it signs the very bytes and limits that it does without them.
+- `TestEnforcedConditionsChangeNothingOfWhatIsSignedButALittleOfItsLimits` has a lane check random carriers on the guard's bytecode, at a venue that swallows a lack of gas. With conditions that read the calls' own storage, it signs the very bytes and limits that it does without them.
 - The simulation's clients declare conditions in `TestEnforcedSeeds`. Its checker wants each left out, read before the first signature, and true at the block of each bump. The audit has the same three rules.
 
 ## What it gains

@@ -44,6 +44,8 @@ On Ethereum a cascade has about 40 carriers, and most calls are made whatever th
 
 ## What is missed
 
+**These figures are from before [bug 733's fix](bug-733-a-limit-never-tried-alone.md),** which made a check 43% dearer again. `R2` on Base then took 13.7 s in one run, at 0.24 calls an order.
+
 | Case | Before the fix | Now | Target |
 |---|---|---|---|
 | `R2` on Base | 11.3 s | 11.4 to 11.7 s, and **11.9 and 12.3 s** | 11.6 to 11.8 s |

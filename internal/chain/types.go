@@ -149,6 +149,8 @@ type Query struct {
 	Likely uint64
 	// Warms means that such a run changes nothing that a venue can see, and may leave what it reads warm for those behind it.
 	Warms bool
+	// Twin means that it is compared with the run before it, and so must find storage as warm as that one does.
+	Twin bool
 	// Deal is as in the wire.Work of a Carrier.
 	Deal uint64
 	// Funds, unless nil, is what a Carrier's sender is known to hold.

@@ -73,14 +73,6 @@ contract Puppet {
         settle(cell);
     }
 
-    /// Succeeds without trading if market 0 has work due, and it lacks this much gas. It reverts if the cell `refused` is set.
-    function tradeIfAmple(uint256 cell, uint256 least, uint256 refused) external {
-        require(cells[refused] == 0);
-        if (cells[0] != 0 && gasleft() < least) return;
-        accrue(0, refused);
-        settle(cell);
-    }
-
     /// Is tradeQuietly for a trade that cheaply makes one market's work needless, as a deposit may spare others a long search.
     function waiveQuietly(uint256 cell, uint256 market, uint256 refused) external {
         require(cells[refused] == 0);

@@ -37,9 +37,12 @@ type Passage struct {
 	Result Result
 	// Uses is the gas that it took, and before what all those ahead of it did.
 	Uses, before uint64
-	// RanAlone is what its run with nobody ahead took, with its updates, or zero if it gives its limit. usesAlone is the most that this can
-	// be in cold storage, and raise what that has added to Result.Gas.
-	RanAlone, usesAlone, raise uint64
+	// RanAlone is what its run with nobody ahead took, with updatesAlone, or zero if it gives its limit. usesAlone is the most that the
+	// member itself can then take in cold storage.
+	RanAlone, usesAlone, updatesAlone uint64
+	// raise is what has been added to Result.Gas since its trial. Behind means that it gives no limit, and that another ran ahead of it.
+	raise  uint64
+	Behind bool
 	// updateGas is what the update of each of its feeds used.
 	updateGas map[order.Feed]uint64
 	// trace is what it may have left for those behind it.
@@ -159,15 +162,14 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		p.Unreached, p.Shared = p.Unreached || unreached, p.Shared || unanswered
 		before += p.Uses
 	}
-	var widest uint64
+	var ranAhead bool
 	for i := range passages {
 		p := &passages[i]
 		if p.Result.Passed && !p.Unreached && p.Spec.GasLimit == 0 {
-			c.size(p, i, widest, answers)
+			p.Behind = ranAhead
+			c.size(p, i, answers)
 		}
-		if p.trace.ran {
-			widest = max(widest, p.member.Call.Gas-p.raise)
-		}
+		ranAhead = ranAhead || p.trace.ran
 		if p.Result.Passed && !p.Unreached && !p.Untried {
 			c.fit(p, answers)
 		}
@@ -188,16 +190,16 @@ func (c *Carriage) ManifestOf(members []Passage) (manifest order.Manifest, specs
 	return manifest, specs
 }
 
-// size chooses a member's gas limit, by the same trial as a plain call's. widest is the highest that has been tried for one that ran ahead.
-func (c *CarrierCheck) size(p *Passage, place int, widest uint64, answers []chain.Answer) {
+// size chooses a member's gas limit, by the same trial as a plain call's.
+func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 	sizing := Sizing{Gas: c.terms.Gas}
 	sizing.Most = p.most
 	if !p.measureAlone(c.alone[place], place, answers) {
 		return
 	}
-	estimate := p.Uses
+	estimate := max(p.Uses, p.usesAlone)
 	if !c.terms.raises() {
-		estimate = max(estimate, p.usesAlone)
+		estimate += p.updatesAlone
 	}
 	// A limit of its own was chosen to save gas, and stays.
 	roomy := p.Spec.MaxFee.IsZero() || !p.OwnGas && p.member.Call.Gas >= c.terms.Modest() && c.terms.roomy(p, p.raised(&sizing, p.member.Call.Gas))
@@ -205,19 +207,24 @@ func (c *CarrierCheck) size(p *Passage, place int, widest uint64, answers []chai
 		estimate = max(estimate, c.terms.Modest()/maxSlack)
 	}
 	trial := Trial{Data: p.Spec.Call.Data, Estimate: min(estimate, p.most), Tried: p.member.Call.Gas, HasMaxFee: !roomy}
-	runs := []chain.Answer{seat{c.ample, place}.asRun(&answers[c.ample.query]), seat{c.limited, place}.asRun(&answers[c.limited.query])}
-	sizing.Fill(&trial, &Pair{ample: 0, limited: 1}, &Check{run: -1}, runs)
-	if trial.Unanswered != nil {
-		p.Result, p.Shared = unknown("too few RPC endpoints have tried its gas limit: %s", trial.Unanswered.Detail), true
-		return
+	trial.Own = p.OwnGas
+	for _, pair := range [...][2]seat{{c.alone[place].seat, c.alone[place].limited}, {{c.ample, place}, {c.limited, place}}} {
+		runs := []chain.Answer{pair[0].asRun(&answers[pair[0].query]), pair[1].asRun(&answers[pair[1].query])}
+		sizing.Fill(&trial, &Pair{ample: 0, limited: 1}, &Check{run: -1}, runs)
+		if trial.Unanswered != nil {
+			p.Result, p.Shared = unknown("too few RPC endpoints have tried its gas limit: %s", trial.Unanswered.Detail), true
+			return
+		}
+		if runs[0].Runs[0] != runs[1].Runs[0] { // If a generous limit is too little, no lower one is worth a try.
+			trial.Own = true
+		}
+		if *trial.Limited != *trial.Ample {
+			break
+		}
 	}
-	trial.Own = p.OwnGas || runs[0].Runs[0] != runs[1].Runs[0] // If a generous limit is too little, no lower one is worth a try.
 	limit, sign := sizing.Limit(trial)
 	if sign && c.terms.raises() {
 		p.raise = p.raised(&sizing, limit) - limit
-		if wider := p.inCompany(&sizing, max(limit, widest)); widest > 0 && c.terms.roomy(p, wider) {
-			p.raise = wider - limit
-		}
 	}
 	p.Result.Gas, p.member.Call.Gas, p.Untried = limit+p.raise, limit+p.raise, !sign
 }

@@ -10,15 +10,16 @@ import (
 
 // The members ahead of one may do work for it in the check, and not on chain: they may be skipped, or their venue may undo them and
 // report success. What they used does not bound that work, since a cheap call can make a dear one needless. So each member without
-// a limit also runs alone, and the limit that passes its trial is raised by what it then uses more. See journal/bug-594-parts-of-shared-work.md.
+// a limit also has both runs of its trial alone. See journal/bug-594-parts-of-shared-work.md.
 
 // A run alone takes about twice the gas of a place in a carrier, mostly for cold storage. So a few of the first member's views are read
 // once ahead of those runs, with so much gas each. What that takes is the most that it can spare any of them, and is added to each.
 const warmingViews, warmingGas = 4, 200_000
 
-// aloneRun is a member's run with nobody ahead. warming, unless nil, may have gone before it.
+// aloneRun is a member's run with nobody ahead and all the gas, and limited that with its limit. warming, unless nil, may have gone before both.
 type aloneRun struct {
 	seat
+	limited seat
 	warming *simulation
 }
 
@@ -26,13 +27,19 @@ type aloneRun struct {
 func (c *CarrierCheck) runAlone(p *Plan, signer common.Address) {
 	var roomy []int
 	add := func(place int, warming *simulation) {
-		c.alone[place] = aloneRun{seat{p.simulate(c.terms, signer, c.riders[place:place+1], true), 0}, warming}
+		ample := seat{p.simulate(c.terms, signer, c.riders[place:place+1], true), 0}
+		limited := ample
+		if c.riders[place].needsTrial() {
+			limited = seat{p.simulate(c.terms, signer, c.riders[place:place+1], false), 0}
+			p.Queries[limited.query].Twin = true
+		}
+		c.alone[place] = aloneRun{ample, limited, warming}
 	}
 	for i, r := range c.riders {
 		switch {
 		case r.Spec.GasLimit != 0:
 		case i == 0:
-			c.alone[i] = aloneRun{seat: seat{c.ample, 0}}
+			c.alone[i] = aloneRun{seat: seat{c.ample, 0}, limited: seat{c.limited, 0}}
 		case c.terms.likelyRoomy(r, c.terms.Modest()):
 			roomy = append(roomy, i)
 		default:
@@ -71,8 +78,8 @@ func (p *Passage) measureAlone(at aloneRun, place int, answers []chain.Answer) b
 	if at.warming != nil {
 		runs = append(runs, seat{at.warming, 0}.asRun(&answers[at.warming.query]))
 	}
-	for _, gas := range at.updateGas(answer) { // Its updates may leave it their work too.
-		p.RanAlone, p.usesAlone = p.RanAlone+gas, p.usesAlone+gas
+	for _, gas := range at.updateGas(answer) {
+		p.RanAlone, p.updatesAlone = p.RanAlone+gas, p.updatesAlone+gas
 	}
 	for _, run := range runs {
 		if run.Status != chain.Answered || run.Short {
@@ -91,21 +98,19 @@ func (p *Passage) measureAlone(at aloneRun, place int, answers []chain.Answer) b
 	return p.Result.Passed
 }
 
-// raises reports whether the ledger can keep a raise. Before version 8 the limit itself covers the run alone, at the cost of a further check.
+// raises reports whether the ledger can keep a raise, as it can from version 8.
 func (c *Carriage) raises() bool { return c.Manifest.Opened }
 
-// raised returns the limit to sign for one that has passed its trial. The call keeps the gas that it had to spare there, and a margin on all its work.
+// raised returns the limit to sign for one that has passed its trials. Its updates may leave it their work. And of those that ran ahead,
+// one may add to its work while another leaves it some, so behind any it has room for both its uses.
 func (p *Passage) raised(sizing *Sizing, tried uint64) uint64 {
-	if p.usesAlone <= p.Uses {
+	work := p.usesAlone + p.updatesAlone
+	if p.Behind {
+		work += p.Uses
+	} else if p.updatesAlone == 0 {
 		return tried
 	}
-	return min(max(tried+p.usesAlone-p.Uses, sizing.Margin(p.usesAlone, p.Spec.Call.Data)), max(p.most, tried))
-}
-
-// inCompany is raised for a member that need not save gas, and has others ahead. One of them may add to its work while another leaves
-// it some, so it has room for both its uses. And their work may want far more gas than it takes, so it starts from the widest of their limits.
-func (p *Passage) inCompany(sizing *Sizing, widest uint64) uint64 {
-	return min(max(p.raised(sizing, widest), sizing.Margin(p.Uses+p.usesAlone, p.Spec.Call.Data)), p.most)
+	return min(max(tried+p.updatesAlone, sizing.Margin(work, p.Spec.Call.Data)), max(p.most, tried))
 }
 
 // roomy reports whether a member need not save gas: it has no max_fee, or one that amply covers this limit.

@@ -47,16 +47,24 @@ func needs(q *chain.Query) uint64 { return q.Gas + q.Gas/31 }
 
 // sharing returns, of the queries at some places, those that each call of at most so much gas is to answer.
 func sharing(queries []*chain.Query, places []int, most uint64) (calls [][]int) {
-	open, used := -1, uint64(0)
+	open, warming, used := -1, -1, uint64(0)
 	for _, i := range places {
-		q := queries[i]
+		q, twin := queries[i], uint64(0)
+		if i+1 < len(queries) && queries[i+1].Twin {
+			twin = queries[i+1].Likely + frameGas
+		}
 		switch {
 		case !q.Carrier || needs(q) > most:
 			calls = append(calls, []int{i})
-		case open >= 0 && used+needs(q) <= most && mayShare(queries[calls[open][0]:i+1]):
-			calls[open], used = append(calls[open], i), used+q.Likely+frameGas
+			continue
+		case open >= 0 && (q.Twin || used+twin+needs(q) <= most) && mayShare(queries[calls[open][0]:i+1]):
+		case warming >= 0 && mayShare(queries[warming:i+1]): // Each further call is warmed too.
+			open, used, calls = len(calls), queries[warming].Likely+frameGas, append(calls, []int{warming})
 		default:
-			open, used, calls = len(calls), q.Likely+frameGas, append(calls, []int{i})
+			open, used, calls = len(calls), 0, append(calls, nil)
+		}
+		if calls[open], used = append(calls[open], i), used+q.Likely+frameGas; q.Warms {
+			warming = i
 		}
 	}
 	return calls
@@ -110,6 +118,19 @@ func unframe(asked *chain.Query, told *chain.Answer, places []int, answers []cha
 	return append(left, places[len(ends):]...), whole
 }
 
+// withTwins returns some places that lack an answer, and those of their twins, whose answers it takes back.
+func withTwins(queries []*chain.Query, places []int, answers []chain.Answer) []int {
+	all := slices.Clone(places)
+	for _, i := range places {
+		if queries[i].Twin && i > 0 {
+			all, answers[i-1] = append(all, i-1), chain.Answer{}
+		} else if i+1 < len(queries) && queries[i+1].Twin {
+			all, answers[i+1] = append(all, i+1), chain.Answer{}
+		}
+	}
+	return all
+}
+
 // queryInFrames is queryAtAnyCap, but queries that may share a call do so. What that leaves is asked again in calls of half the gas.
 func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) (_ []chain.Answer, failure error) {
 	if !slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Joins }) {
@@ -133,7 +154,7 @@ func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef
 		for k, places := range calls {
 			if len(places) > 1 {
 				rest, whole := unframe(asked[k], &told[k], places, answers)
-				left, passed, failed = append(left, rest...), passed || whole && asked[k].Gas == uint64(size)*framesUnit, failed || !whole
+				left, passed, failed = append(left, withTwins(queries, rest, answers)...), passed || whole && asked[k].Gas == uint64(size)*framesUnit, failed || !whole
 			} else if answers[places[0]] = told[k]; told[k].Status == chain.Unknown {
 				unanswered = append(unanswered, places[0])
 			}
@@ -153,7 +174,7 @@ func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef
 			}
 		})
 		if failure = err; len(left) > 0 {
-			left = slices.Sorted(slices.Values(append(left, unanswered...)))
+			left = slices.Compact(slices.Sorted(slices.Values(append(left, unanswered...))))
 		}
 		if len(left) > 0 && (unwanted(ctx) || ctx.Err() != nil) {
 			return answers, cmp.Or(err, ctx.Err(), errMalformed)

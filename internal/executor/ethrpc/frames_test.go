@@ -110,6 +110,7 @@ func TestRunsThatShareACallGiveTheRecordsThatEachDoesApart(t *testing.T) {
 			}
 			apart, joined, places := client.Read(t.Context(), at, queries), []*chain.Query(nil), []int(nil)
 			for i := range queries {
+				queries[i].Twin = i > 1 && i%2 == 1
 				queries[i].Joins, joined, places = i > 0, append(joined, &queries[i]), append(places, i)
 			}
 			for i, got := range client.Read(t.Context(), at, queries) {
@@ -139,5 +140,19 @@ func TestALateCallHalvesTheSharedOnesOnlyWhereNoneWasServedLately(t *testing.T) 
 				t.Errorf("%s after one was served, they have %dM gas, and the error is %v", served, got, err)
 			}
 		})
+	}
+}
+
+func TestTwinsShareACallAndEachCallIsWarmed(t *testing.T) {
+	for most := uint64(20_000_000); most <= framesGas; most += framesUnit {
+		queries, places := []*chain.Query{{Carrier: true, Warms: true, Gas: params.MaxTxGas}}, []int{0}
+		for i := 1; i <= 120; i++ {
+			queries, places = append(queries, &chain.Query{Carrier: true, Joins: true, Twin: i%2 == 0, Gas: params.MaxTxGas, Likely: 300_000}), append(places, i)
+		}
+		for _, call := range sharing(queries, places, most) {
+			if call[0] != 0 || queries[call[1]].Twin || !queries[call[len(call)-1]].Twin {
+				t.Fatalf("with %d gas, a call has the runs %v", most, call)
+			}
+		}
 	}
 }

@@ -193,6 +193,10 @@ func (c *carrying) admits(p *check.Passage) bool {
 		if pricedOut == nil {
 			return true
 		}
+		if p.Behind && c.terms.Manifest.Opened { // It needs less gas at the head of a carrier.
+			c.rule(p.Item, &check.Result{Failure: order.Failure{Detail: "its max_fee leaves no room for the work that orders ahead may leave it"}, InCompany: true})
+			break
+		}
 		c.addLeastCost(c.delay(p.Item, pricedOut), p.Item, &p.Result, &c.job.head)
 	}
 	return false

@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
@@ -49,28 +48,32 @@ func TestAMemberThatPassesOnlyInCompanyIsCheckedAgainAtTheHead(t *testing.T) {
 	}
 }
 
-// Here the first member does the work, which wants gas to spare, and so has shown what limit that takes.
-func TestAMemberHasTheLimitThatOneAheadNeededForTheWorkThatItMayLeave(t *testing.T) {
-	for _, stated := range []uint64{0, 3_000_000} {
+func TestAMemberThatCannotPayForItsCompanyIsCheckedAgainAtTheHead(t *testing.T) {
+	for maxFee := uint64(params.Ether / 1_000_000); maxFee < params.Ether; maxFee += maxFee / 8 {
 		r := newGuardRig(t)
-		r.setCell(r.evm, 0, 1000)
-		specs := []*order.Spec{r.spec(stated, "tradeIfAmple", cellOfWaiver, 2_000_000, cellOfRefusal), r.spec(0, "tradeIfAmple", cellOfLast, 2_000_000, cellNeverSet)}
-		if stated == 0 {
-			r.expectSigned(r.carry(specs...))
+		tight := with(r.spec(0, "spew", 300_000), payingAtMost(maxFee))
+		if r.carry(tight); len(r.carry(tight)) == 0 {
+			continue
 		}
-		if r.expectTradeOrNoSignature(specs...); len(r.signed[0].Manifest.Members) != len(specs) {
-			t.Errorf("it signed %+v", r.signed)
+		r.carry(r.trade(), tight)
+		if r.expectSigned(r.carry(r.trade(), tight), 1); !r.verdicts[2].InCompany {
+			t.Errorf("it has the verdict %+v", r.verdicts[2])
 		}
+		return
 	}
+	t.Error("it was never signed")
 }
 
-// The venue looks for the gas that the work may need, and then has little to do.
-func TestOpenBug733AMemberTradesWhereSharedWorkWantsGasToSpare(t *testing.T) {
-	knownbug.Expect(t, 733, "is signed, and does not trade")
+// Bug 733. The venue looks for the gas that the work may need, and then has little to do.
+func TestAMemberTradesWhereSharedWorkWantsGasToSpare(t *testing.T) {
 	const excused = 20
 	r := newGuardRig(t)
 	r.setCell(r.evm, excused, 1)
-	r.expectTradeOrNoSignature(r.waiverOf(2_000_000), r.spec(0, "tradeQuietly", cellOfLast, 1, excused, cellNeverSet, 1, 0))
+	specs := []*order.Spec{r.waiverOf(2_000_000), r.spec(0, "tradeQuietly", cellOfLast, 1, excused, cellNeverSet, 1, 0)}
+	r.expectSigned(r.carry(specs...), 1)
+	if r.expectTradeOrNoSignature(specs...); len(r.signed[0].Manifest.Members) != len(specs) {
+		t.Errorf("at its second check it has the verdict %+v", r.verdicts[2])
+	}
 }
 
 // Bug 734. The second member makes work due in market 1.
@@ -79,8 +82,7 @@ func TestAMemberTradesWhereOneAheadSparesItWorkAndAnotherAddsSome(t *testing.T) 
 	r.expectTradeOrNoSignature(r.waiverOf(650_000), r.spec(0, "trade", 1, 650_000/55), r.spec(0, "tradeQuietly", cellOfLast, 0b11, cellNeverSet, cellNeverSet, 0, 0))
 }
 
-func TestOpenBug734TheSameWithATightMaxFee(t *testing.T) {
-	knownbug.Expect(t, 734, "is signed, and does not trade")
+func TestTheSameHoldsWithATightMaxFee(t *testing.T) {
 	r := newGuardRig(t)
 	last := with(r.spec(0, "tradeQuietly", cellOfLast, 0b11, cellNeverSet, cellNeverSet, 0, 0), payingAtMost(params.Ether/10_000))
 	specs := []*order.Spec{r.waiverOf(650_000), r.spec(0, "trade", 1, 650_000/55), last}

@@ -145,7 +145,7 @@ func (v quietVenue) mine(tx *wire.Unsigned, data []byte) (traded, cheated int) {
 	return traded, cheated
 }
 
-// The lane checks and signs as always, on the guard's own bytecode. The same carriers without their raise show that the venue does cheat.
+// The lane checks and signs as always, on the guard's own bytecode. The same carriers with limits for their company alone show that the venue does cheat.
 func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T) {
 	t.Parallel()
 	var traded, cheatedUnraised, updates int
@@ -161,7 +161,9 @@ func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T
 			unraised := must.Get(guards.DecodeCarrier(tx.Call.Data))
 			updates += len(unraised.Updates)
 			for i := range unraised.Members {
-				unraised.Members[i].Call.Gas -= tx.Manifest.Members[i].Raise
+				const mostSpare = 1_600_000
+				m := &tx.Manifest.Members[i]
+				unraised.Members[i].Call.Gas = min(m.Gas, m.Uses/4*5+mostSpare)
 			}
 			for range 8 {
 				rightly, wrongly := v.mine(&tx, tx.Call.Data)
@@ -173,7 +175,7 @@ func TestNoMemberSucceedsWithoutItsTradeWhateverThoseAheadDoOnChain(t *testing.T
 			}
 		}
 	}
-	if t.Logf("%d traded, and without the raise %d did not", traded, cheatedUnraised); traded < 500 || updates < 20 || cheatedUnraised < 20 {
+	if t.Logf("%d traded, and with those limits %d did not", traded, cheatedUnraised); traded < 500 || updates < 20 || cheatedUnraised < 20 {
 		t.Error("too few to show anything")
 	}
 }
@@ -194,7 +196,7 @@ func TestEachMemberWithoutALimitRunsAloneAndAllRunsMayShareACall(t *testing.T) {
 			specs = append(specs, with(r.spec(0, "trade", i, 1), payingAtMost(params.Ether*uint64(i%10/9))))
 		}
 		specs[1].Call.Value.SetUint64(c.value)
-		if signed := r.carry(specs...); len(signed) != len(specs) || len(r.signed) != 1 || r.carried != 2+40+1 || calls != c.calls { // One run warms storage.
+		if signed := r.carry(specs...); len(signed) != len(specs) || len(r.signed) != 1 || r.carried != 2+2*40+1 || calls != c.calls { // One run warms storage.
 			t.Errorf("%+v: it signed %d in %d carriers, after %d runs in %d calls", c, len(signed), len(r.signed), r.carried, calls)
 		}
 	}

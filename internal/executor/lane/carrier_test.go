@@ -280,8 +280,8 @@ func TestAMemberIsSignedOnlyWithAGasLimitThatDoesWhatAllTheGasDoes(t *testing.T)
 	r := newGuardRig(t)
 	const least = 3_000_000
 	specs := []*order.Spec{r.spec(0, "trade", 1, 1), r.spec(0, "tradeWithGas", 2, least)}
-	if r.expectSigned(r.carry(specs...), 1); r.carried != 3 {
-		t.Errorf("the trial and the run alone took %d simulations", r.carried)
+	if r.expectSigned(r.carry(specs...), 1); r.carried != 4 {
+		t.Errorf("its two trials took %d simulations", r.carried)
 	}
 	for checks := 1; len(r.carry(specs...)) < 2; checks++ {
 		if checks == 3 {

@@ -29,8 +29,8 @@ func (r *guardRig) servePrices() {
 }
 
 // Each condition reads storage that its call goes on to use, which a run with both would find warm.
-// They may warm it for the runs alone, whose raises then have what that took.
-func TestEnforcedConditionsChangeNothingOfWhatIsSignedButItsRaises(t *testing.T) {
+// They may warm it for the runs alone, whose limits then have what that took.
+func TestEnforcedConditionsChangeNothingOfWhatIsSignedButALittleOfItsLimits(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
 		signed := func(enforces bool) []wire.Unsigned {
@@ -50,8 +50,8 @@ func TestEnforcedConditionsChangeNothingOfWhatIsSignedButItsRaises(t *testing.T)
 			const threeViews = 20_000
 			carrier, gas := must.Get(guards.DecodeCarrier(with.Call.Data)), max(with.Fees.Gas, without.Fees.Gas)-min(with.Fees.Gas, without.Fees.Gas)
 			for i, m := range without.Manifest.Members {
-				more := with.Manifest.Members[i].Raise - m.Raise
-				if carrier.Members[i].Call.Gas -= more; more > threeViews {
+				more := with.Manifest.Members[i].Gas - m.Gas
+				if carrier.Members[i].Call.Gas = m.Gas; more > threeViews {
 					return false
 				}
 			}
@@ -69,7 +69,7 @@ func TestAllOfACarriersEnforcedConditionsTakeOneSimulation(t *testing.T) {
 	for i := range int64(40) {
 		specs = append(specs, with(r.spec(0, "trade", 2+i, 1), func(s *order.Spec) { s.Trigger = new(enforced(r.cellIs(0))) }))
 	}
-	if signed := r.carry(specs...); len(signed) != len(specs) || r.carried != 3+len(specs) { // Storage is warmed, and all but the first run alone.
+	if signed := r.carry(specs...); len(signed) != len(specs) || r.carried != 2+2*len(specs) { // Storage is warmed, and all but the first run twice alone.
 		t.Errorf("it signed %d after %d simulations", len(signed), r.carried)
 	}
 }
