@@ -8,7 +8,7 @@
 
 **Fix.** Both runs of the trial are also made alone, and a difference in either pair raises the limit. The two share a call, so that both meet the same warm storage. The limit that is tried now covers the run alone, so a raise is left only for updates and for [bug 734](bug-734-cheaper-and-dearer-at-once.md).
 
-**Cost.** A check takes about 815,000 gas a member, for 570,000, and [providers' gas](provider-gas.md) binds. `R2` on Base took 13.7 s in one run, for about 11.6. Shared work that passes a member's limit costs it a second check again.
+**Cost.** A check takes about 815,000 gas a member, for 570,000, and [providers' gas](provider-gas.md) binds. `R2` on Base took 13.7 and 13.9 s, for about 11.6. Shared work that passes a member's limit costs it a second check again.
 
 **Tried first.** A member began from the widest limit of those that ran ahead (1d6aec38). That cost no run, and missed work that they had cleared by another path, which was the tester's case.
 
