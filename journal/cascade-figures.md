@@ -54,3 +54,28 @@ In all six runs of `R8`, the stops whose price came back were in time, by 0.9 s 
 These cases ran twice, since my script failed while printing the first sitting's results. Of that, only `R1` was kept, with 79.4, 79.0 and 78.0 s, and version 7's `T1`, with 611, 836 and 177 ms.
 
 **Not timed in this way:** `R1` as views or with limits, `R3`, `R5`, `R7`, `T10`, the W cases, the first release, and anything but `R2` on Ethereum. Their single runs are in the pages on [plain orders](plain-overhead.md), [triggers](cheap-triggers.md), [full blocks](full-blocks.md), [churn](one-members-trouble.md) and [watches](watching-a-chain.md).
+
+## With each member run alone again
+
+This is bd9177fa, after [bug 594's fix](bug-594-parts-of-shared-work.md) and before those of bugs 732 to 734. The machine was of the same kind, and ran nothing else. The seeds were new: G is 2846117530, H is 917354201, and I is 3301928476.
+713c57ee ran `R2` on Base and `T1` in turn with it. Five runs went side by side, on six or seven cores each, and `T1` had the machine. Every audit was clean, and no run was repeated or left out. Cells have the p99, its floor, and calls an order.
+
+| Case | G | H | I |
+|---|---|---|---|
+| `R2`, Base, at 713c57ee | 70014, 11100, 5.2 | 65025, 10500, 4.9 | 67223, 10900, 5.0 |
+| `R2`, Base | 11458, 10500, 0.23 | 10663, 10100, 0.17 | 11285, 10500, 0.21 |
+| Enforced | **10260,** 9100, **0.31** | **9675,** 8700, 0.24 | **10063,** 9100, 0.28 |
+| `R2`, Arbitrum | **18297,** 16250, 0.25 | 16315, 15000, 0.19 | 16795, 15500, 0.21 |
+| Enforced | 15541, 14000, **0.34** | **14296,** 13000, 0.25 | 14313, 13250, 0.26 |
+| `R2`, Ethereum | 72009, 60500, 0.67 | 72028, 60500, 0.63 | 84028, 72500, 0.79 |
+| Enforced | 60033, 48500, 0.64 | 60046, 48500, 0.68 | **72038,** 60500, 0.79 |
+| `R2`, Nitro | **10929,** 8500, 0.29 | **11904,** 7750, 0.23 | **11560,** 7875, 0.25 |
+| `R4`, Base | **16046,** 9900, 0.67 | **14240,** 9500, 0.59 | **14651,** 9900, 0.66 |
+| Its urgent orders | 1107 | 1228 | **1594** |
+| `R4`, Arbitrum | 17554, 15250, 0.64 | 16554, 14000, 0.58 | 16828, 14500, 0.57 |
+| Its urgent orders | 1370 | **1769** | **1900** |
+| `R9`, Base | **15273,** 12500, 0.44 | **15254,** 11900, 0.36 | 14874, 12500, 0.37 |
+| `T1` for 10 s: p99, cores | **29.8,** 4.6 | **28.2,** 4.8 | **25.7,** 4.1 |
+| The same at 713c57ee | 542, 4.6 | 214, 4.3 | 209, 4.1 |
+
+**Whatever needs more than about 1,100 orders a second is now bound by [the providers' gas](provider-gas.md).** That is Nitro, which took 7.8 s, the enforced cascade on Base, and `R4`. An order's story has not moved `T1`, whose p99 was 24.8 to 29.5 ms without it.
