@@ -37,7 +37,7 @@ func (k *checker) cannotPay(o *order.Order) bool {
 
 func endsForAHopelessMaxFee(w *world, c *modelChain) {
 	hopeless, thrifty := w.newOrder(c, 0), w.newOrder(c, 0)
-	hopeless.MaxFee[0] = tradeGas / 2 * c.LeastPrice() // That covers its data, so the API takes it.
+	hopeless.MaxFee[0] = tradeGas / 2 * c.LeastPrice()                                                         // That covers its data, so the API takes it.
 	if thrifty.MaxFee[0] = 3 * tradeGas * c.LeastPrice(); isGuarded(thrifty.Call) && w.policy.Guard == guard { // With the guard's gas it needs 3.7.
 		thrifty.MaxFee[0] = 4 * tradeGas * c.LeastPrice()
 	}

@@ -56,7 +56,7 @@ type Options struct {
 	Quota int
 	// GasLimits has every order that can give a gas limit give one, where otherwise a tenth do.
 	GasLimits bool
-	Log   io.Writer
+	Log       io.Writer
 }
 
 type run struct {
