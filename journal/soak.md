@@ -239,13 +239,16 @@ A lost plain try with no call still fails. That run's record lacks the field, so
 An operator now suspends the next hundred or thousand traders, or a watch's venue, about half of the time and whatever else is wrong. One suspension lasts through the restore. With `--released` and guards, the hosts move to new guards one at a time.
 No covered order may get a nonce between the reply that sets a suspension and the request that lifts it. A lift that cancels must leave no plain order that was accepted meanwhile. Two tries on different guards share no ticket. `suspended_test.go` plants each violation.
 
-My first prefixes were fixed, and the run passed with **no order under any of its eleven suspensions**: traders take turns, so a fixed prefix is idle nearly always. Only the judge's count of such orders showed it.
+My first prefixes were fixed, and the run had **no order under any of its eleven suspensions**: traders take turns, so a fixed prefix is idle nearly always. Only the judge's count of such orders showed it. That run, of six minutes, also failed: the judge took the guards' deployments for transactions that were not journaled.
 
 | Code | Seed | Kind | Minutes | Orders | Faults | Longest gap | Judge | Audit |
 |---|---|---|---|---|---|---|---|---|
 | f51414c4 | 12 | `--mixed`, from 713c57ee, on shared cores | 10 | 113,896 | 194 | 54 s | Passes, with 6,634 orders suspended | Passes |
 | 33fb05fd | 86668908 | `--guard`, quotas | 30 | 346,110 | 458 | 50 s | **`false_check` 8** | Passes |
 | 33fb05fd | 351104412 | Plain, quotas, from 713c57ee | 30 | 347,836 | 456 | 51 s | **Fails: it never drained** | **Fails** |
+| ca5787f1 | 351104412 | The same at half the rate | 30 | 172,094 | 455 | 50 s | **`left_waiting` 2,364** | Passes |
+| a6ffbef6 | 351104412 | The same at the whole rate, with `--gas-limits` | 30 | 348,090 | 447 | 50 s | **`left_waiting` 47,209** | Passes |
+| cd15f8e0 | 2290417731 | `--guard`, quotas, from 713c57ee | 15 | 168,114 | 247 | 31 s | **`never_ended` 16, `long_gap` 3** | **The same 16** |
 
 **The eight were the judge's.** Each was a bump of a carrier with an enforced member whose condition was false, and which had already traded through another carrier. The guard skips such a member, so [it stops no bump](enforced-conditions.md#fee-bumps).
 The audit had that rule from the start. The judge now has it too, only for a bump, and only if the order had succeeded by the checked block with that same ticket. It passes the same record.
@@ -253,3 +256,9 @@ The audit had that rule from the start. The judge now has it too, only for a bum
 **The plain soak was overloaded, by arithmetic.** Version 7 passed it with gas limits. Without them an order takes [about 15 calls](plain-overhead.md), so 90 a second on a chain need 1,350, where three sound providers give 1,150.
 So 93,600 orders were refused, and as many were still queued at the end. The other findings that I read follow from judging a cluster that was still at work. No order had two effects, or an end that the chain contradicts.
 Stops that a watch kept waited over two minutes behind that backlog.
+
+**I then changed its load twice, and it failed both times.** At half the rate, the chain whose quotas are learnt signed 45 to 60 orders a second when sound, for 48 offered. Each fault's backlog therefore lasted, and the longest wait was 84 s.
+With gas limits, as version 7 had, it signed about 78 for 90, and orders waited up to 185 s. The chain whose quotas are stated kept up, with 58 s at worst.
+Version 7 passed that judge, but without the watch, the blocked stops and the suspensions. **Whether their calls or a poorer learning of quotas make the difference was not traced.** The machine was busy, though the soaks had four cores of their own until CI began beside the last two.
+
+**The last run found [bug 750](bug-750-a-suspension-comes-back.md),** which held all the orders that its examples name. Its three gaps were the new guards' own deployments, whose sender's first nonce is in the genesis. The judge now leaves that sender out when it reads the chain.

@@ -88,6 +88,8 @@ type chainLog struct {
 	canonical []*block
 	// reached holds when the chain first had each height.
 	reached []int64
+	// guardOwner's transactions are not Kestrel's.
+	guardOwner common.Address
 }
 
 func newChainLog(c Chain, orders []*Order) *chainLog {
@@ -98,7 +100,7 @@ func readChains(record *Record) (logs []*chainLog, err error) {
 	var reads errgroup.Group
 	for _, c := range record.Chains {
 		log := newChainLog(c, record.Orders)
-		logs = append(logs, log)
+		logs, log.guardOwner = append(logs, log), record.GuardOwner
 		reads.Go(func() error {
 			// The chain may still run. Blocks come second, so they hold whatever became of each arrival.
 			if err := history.ReadWitness(c.Dir, log.addArrival); err != nil {
@@ -119,7 +121,7 @@ func argument(data []byte, i int) uint64 {
 }
 
 func (c *chainLog) addArrival(a *history.Arrival) error {
-	if a.Verdict == history.Outside {
+	if a.Verdict == history.Outside || a.From == c.guardOwner {
 		return nil
 	}
 	hash := shortHash(a.Hash)

@@ -147,9 +147,6 @@ func (c *court) signedAt(t *tx) int64 { return cmp.Or(c.Journal[t.hash].At, t.ar
 func (c *court) judgeTransactions() {
 	calls := map[slot]uint64{}
 	for _, t := range c.txs {
-		if t.from == c.GuardOwner {
-			continue
-		}
 		at := c.signedAt(t)
 		c.signed[t.slot] = min(cmp.Or(c.signed[t.slot], math.MaxInt64), at)
 		if t.call == 0 {
