@@ -79,3 +79,28 @@ This is bd9177fa, after [bug 594's fix](bug-594-parts-of-shared-work.md) and bef
 | The same at 713c57ee | 542, 4.6 | 214, 4.3 | 209, 4.1 |
 
 **Whatever needs more than about 1,100 orders a second is now bound by [the providers' gas](provider-gas.md).** That is Nitro, which took 7.8 s, the enforced cascade on Base, and `R4`. An order's story has not moved `T1`, whose p99 was 24.8 to 29.5 ms without it.
+
+## With each member's whole trial alone
+
+This is 1d73174b, with [bug 733's fix](bug-733-a-limit-never-tried-alone.md), run in the same way and on the same seeds. Every audit was clean. The host withheld 18, 5 and 19 s of CPU from the three rounds.
+
+| Case | G | H | I |
+|---|---|---|---|
+| `R2`, Base, at 713c57ee | 63225, 10900, 4.8 | 63412, 10500, 5.0 | 64044, 10900, 4.8 |
+| `R2`, Base | **12880,** 10500, 0.24 | **13258,** 10100, 0.21 | **13060,** 10500, 0.22 |
+| Enforced | **15059,** 9100, **0.35** | **13631,** 8700, 0.27 | **13464,** 9100, 0.27 |
+| `R2`, Arbitrum | 18058, 16500, 0.29 | **16810,** 15000, 0.25 | **17058,** 15500, 0.25 |
+| Enforced | 15810, 14000, **0.35** | **15055,** 13000, 0.29 | **15066,** 13250, 0.30 |
+| `R2`, Ethereum | 72028, 60500, 0.64 | 72035, 60500, 0.68 | 72111, 72500, 0.74 |
+| Enforced | 60037, 48500, 0.68 | 60039, 48500, 0.68 | **72045,** 60500, **0.81** |
+| `R2`, Nitro | **15718,** 8500, **0.31** | **16685,** 7750, 0.27 | **15682,** 7875, 0.29 |
+| `R4`, Base | **21436,** 9900, 0.69 | **22253,** 9500, 0.62 | **25421,** 9900, 0.63 |
+| Its urgent orders | **1614** | **3018** | 1364 |
+| `R4`, Arbitrum | **20291,** 15250, 0.68 | **21794,** 14000, 0.65 | **20524,** 14500, 0.62 |
+| Its urgent orders | **1780** | 1494 | 1368 |
+| `R9`, Base | **19442,** 12500, 0.44 | **20243,** 11900, 0.39 | **20036,** 12500, 0.39 |
+
+**That fix alone costs 1.4 to 2.6 s of `R2` on Base, and 5 to 11 s of `R4`,** with the two smaller ones of bugs 732 and 734. `R4` and `R9` on Base are now slower than the ideal sender, and an enforced condition gains nothing there, since its reading takes more of the providers' gas.
+It was kept because a wrong answer comes before speed. The wrong answer needs a venue that hides a lack of gas.
+
+**Left to try.** An allow entry could declare that its function reverts when gas is short, as `enforced` does for a condition, and so spare all runs but one. [A guard that compares gas exactly](bug-594-parts-of-shared-work.md#options) would need no one's word. A fourth provider was not measured.

@@ -4,7 +4,7 @@ This page is of 2027-01-10, with stories, the page's buttons and history built. 
 
 ## Still broken
 
-- **The cascade is slower than it was, and misses its main targets.** The second guard was [unsound](bug-594-parts-of-shared-work.md), and is deleted. Each member now has its trial alone too, so [the providers' gas binds](provider-gas.md). [The figures](cascade-figures.md) have each step.
+- **The cascade is slower than it was, and misses its main targets:** on Base `R2` takes 13.3 s where it took 11.5, and `R4` 25 s where it took 13. The second guard was [unsound](bug-594-parts-of-shared-work.md), and is deleted. Each member now has its trial alone too, so [the providers' gas binds](provider-gas.md). [The figures](cascade-figures.md) have each step.
 - **The plain soak behind quotas [fails](soak.md#suspensions-and-the-move-between-guards),** at three loads. Its orders wait for minutes.
 - [Bug 750](bug-750-a-suspension-comes-back.md) sets a suspension again after its lift. In [bug 611](bug-611-a-large-book-that-sifts-misjudge.md), some blocked stops trade later than in version 7.
 - A check sees two states: with all the members ahead, and with none. [Other mixes](bug-594-parts-of-shared-work.md#what-it-costs) can still leave a member short of gas at a venue that hides it. [Bug 734](bug-734-cheaper-and-dearer-at-once.md) lasts until the raise to version 8.

@@ -3,7 +3,8 @@
 `kestrel bench --trace` [follows each order](../internal/lab/bench/README.md#where-the-time-goes) through the nodes. Times are milliseconds from the block that moves the price. The chain is the model of Base, behind three ordinary providers, and a signature takes 100 ms.
 Every case has its full size: 11,279 stops at default settings, 5 stores, 3 signers, 24 executors and 16 keys. Every audit behind these tables was clean, and no order was lost.
 
-**`R2` takes 1.22 times the least that its blocks allow, and Kestrel's machines mostly wait.** [The second table](#the-second-table) is the newer, and [the last section](#what-stands-in-the-way) says what is left.
+Both tables are from before [bug 733's fix](cascade-figures.md#with-each-members-whole-trial-alone), after which `R2` takes 13.3 s and the providers' gas binds.
+**`R2` took 1.22 times the least that its blocks allow, and Kestrel's machines mostly wait.** [The second table](#the-second-table) is the newer, and [the last section](#what-stands-in-the-way) says what is left.
 
 **The question for separate machines.** On one machine, 33 processes share their cores, a disk and a loopback. Does a network, or a leader with a machine of its own, change where the time goes?
 And which limit comes first at ten times the cascade, with more gas, beside a million stops, with one hot tag or market, and on four shards? The machine at hand was too busy to time those.
