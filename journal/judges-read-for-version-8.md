@@ -127,3 +127,28 @@ An independent tester, a model, read these.
 
 Two things are thin. The scheduler's rig calls `InTurn` only for plain orders. On real processes, one run with 1,260 guarded orders had every urgent one that was not `exclusive` in the first block after an outage.
 And four seeds would catch bug 571 as it first was, but seldom its remains, which showed once in 160.
+
+## A last reading: what had had no second reader
+
+A reader who wrote none of these changes, a model, read each against the manual. Two were excuses, and one lacked its planted violation. With those mended, the product still passes.
+
+| Change | Verdict |
+|---|---|
+| The stories' `unread` (a18fad12) | **An excuse, now gone.** The judge notes when a leader last heard of a chain's triggers at a new block. The cause may have only the gaps between those that are 2 s longer than a block. `unread_ms`, which no judge had read, is held to the same. Five seconds too many of either are planted and caught. |
+| The time for paced ends (6328539c) | **An excuse, now gone.** Every seed had the time to end 5,000 no-ops, which is 50 or 250 s more than the usual limit, even with no fence. It now has that time for each no-op of a fence that ends after the healing. |
+| No lost revert counts against a later revision (10a9c39d) | Right: it is [bug 291](bug-291-old-revisions-revert.md)'s rule, and the same as for a revert that is not lost. It now has planted cases, in which an order's own lost revert bars it, alone or beside an earlier revision's. The manual says the rule. |
+| The six that were tightened (09e45078) | Each only narrows an excuse. The markets' stranded calls are exactly bug 385's, and those of every other run still count. |
+| The checker's view of shrunk orders (3f1fd852) | Right. It puts the whole order in a shrunk one's place only if the key has had that very end, and each of its rules has a planted violation. |
+| The soak leaves out the guards' owner (f51414c4) | Right. It leaves out one sender, which no signer holds and which only deploys guards. |
+| The soak's `--gas-limits` (a6ffbef6) | It changes no judge, and is off by default. But it is a lighter load, so a pass with it says nothing of the run without it. |
+| A guarded order's `max_fee` in `endsForAHopelessMaxFee` (a2a9701b) | Right. The test wants an order that the least price would fit, and 180,000 gas did not. It passes with 222,000, so the new 240,000 hides little. |
+| 20,000 gas in the test of enforced conditions (a2a9701b) | As strict. The same slack stood on the raise, and now stands on the whole limit. A lower limit still fails. |
+| The property test's control (a2a9701b) | Right. It only shows that the venue can cheat, and must still do so 20 times. The assertion on what is signed has not changed. |
+| `TestAMemberHasTheLimitThatOneAheadNeededForTheWorkThatItMayLeave` was deleted (a2a9701b) | Its rule went with it. Bug 733's test has the harder case, in which no member ahead has shown the limit, and demands the signature. It was not run again, since its venue's function is gone too. |
+| The messages of `restore` and of the gate (87c6dfd8) | Stricter: the same refusals, which now cover stores without data too |
+| Bug 81's two tests send a whole base (b8e3b4f4) | Right, since they are about a backup of version 4. Forged parts have `TestNoPartCanBeForgedOrSwappedAndOneDamagedObjectLosesNothing`. |
+| The benchmark reads 50 blocks at a time (56a6d555) | Right. It only waits for trades, and the ranges overlap by a block. |
+
+With the two tightened judges, 500 plain seeds, 250 guarded, 62 with watches and 240 with paced ends pass.
+
+The judge of `unread` takes the follower's word that a block's triggers were read. So it would excuse a follower that reads nothing for no reason, which the scenarios of late stops must catch.

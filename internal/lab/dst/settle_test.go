@@ -61,7 +61,7 @@ func TestHealingEndsANodesLag(t *testing.T) {
 
 func (w *world) settle() {
 	inEveryShard((*world).heal)(w)
-	w.recover(w.reopenedDelay() + mostFenced*w.ending.Each)
+	w.recover(w.reopenedDelay())
 }
 
 // drainTime is how much longer than recoveryLimit the open orders may take on full chains. They are sure of a
@@ -94,7 +94,8 @@ func (w *world) drainTime() (most time.Duration) {
 // recover requires every order to end in time, and audits the result. A run that is late goes on for a while, so that
 // it is audited too, and so that its failure says whether it was only slow.
 func (w *world) recover(grace time.Duration) {
-	healed, limit := w.now, recoveryLimit+grace+w.drainTime()
+	healed, healedAt, usual := w.now, w.wall(), recoveryLimit+grace+w.drainTime()
+	limit := usual
 	const overtime, step = 5 * time.Minute, 250 * time.Millisecond
 	late, trapped, ownTimes := "", time.Duration(0), ownTimes{}
 	for slices.ContainsFunc(w.shards, func(shard *world) bool { return !shard.recovered() }) {
@@ -104,6 +105,7 @@ func (w *world) recover(grace time.Duration) {
 		require(w.now-healed < limit+overtime, "stuck: no recovery within %s of healing:%s", limit+overtime, lazy(w.describe))
 		inEveryShard((*world).operate)(w)
 		w.run(step)
+		limit = usual + w.timeToEndFences(healedAt)
 		if key, longest := ownTimes.advance(w, step); longest > limit && late == "" {
 			late = " " + key + ", which no trap holds up," + w.describe()
 		}

@@ -267,6 +267,9 @@ func (s *store) receive(from *end, m *wire.Message) {
 		if m.Journal != nil {
 			s.w.checker.arrived(m.Journal)
 		}
+		if m.Observation != nil {
+			s.w.checker.heard(s, m.Observation)
+		}
 		if !s.lead(func(now dispatch.Clock) { s.leader.Receive(from, m, now) }) && m.Request != nil {
 			from.Send(&wire.Message{Reply: &wire.Reply{ID: m.Request.ID, Problem: wire.NotLeader}})
 		}

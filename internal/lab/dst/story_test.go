@@ -75,6 +75,7 @@ func (s scope) covers(o *order.Order) bool {
 // hindrances are what the log has shown of the causes that operators bring about.
 type hindrances struct {
 	byScope   map[scope]*hindrance
+	lulls     map[uint64]*lulls
 	lastEntry order.Time
 	// clockJumped means that an entry's time has been far from the true one.
 	clockJumped bool
@@ -130,6 +131,9 @@ func (k *checker) auditStory(old, o *order.Order, now order.Time) {
 	if k.hindrances.clockJumped || old.Story == s {
 		return
 	}
+	if s.Fired != nil && (old.Story == nil || old.Story.Fired == nil) {
+		k.auditUnread(o)
+	}
 	k.auditWaits(o)
 	switch until := s.Until(); {
 	case s.Included && o.Inclusion.Ours() && !old.Ended() && old.Inclusion == nil:
@@ -179,7 +183,7 @@ func (k *checker) auditWaits(o *order.Order) {
 		case order.BySource:
 			possible = order.IsRunKey(o.Spec.Key) || everHad(func(o *order.Order) bool { return o.Spec.Fetches() })
 		case order.ByUnread:
-			possible = s.Fired != nil
+			possible = s.Fired != nil && wait <= k.mostUnread(c.ID, s.DueAt, s.Until())
 		case order.ByTrigger:
 			possible = everHad(func(o *order.Order) bool { return o.Spec.Trigger != nil || o.Spec.NotBefore != 0 })
 		case order.ByEarlierTry:

@@ -235,3 +235,23 @@ func TestAGuardedOrdersTriesShareItsMaxFee(t *testing.T) {
 		}, threeKeys, farFromFinal)
 	}
 }
+
+func TestTheCheckerCountsALostRevertAgainstItsOwnRevision(t *testing.T) {
+	throughGuard(t, "and no later one", func(w *world, c *modelChain) {
+		spec := w.newOrder(c, 0)
+		spec.Call, c.shunned = w.call(trade, 0, -3), everything
+		w.submit(spec)
+		w.awaitState(order.Sent, spec)
+		c.price, c.shunned = -7, nil
+		w.fails(order.Reverted, spec)
+		barred := func(revision uint64, lostReverts int) bool {
+			r, replayed := *w.checker.record(spec.Key), *spec
+			replayed.Revision = revision
+			r.versions = []*order.Order{{Spec: &replayed, State: order.Queued, Amends: &order.Amends{LostReverts: lostReverts}}}
+			return r.barred()
+		}
+		require(barred(0, 1), "its own revert is excused")
+		require(!barred(1, 1), "an earlier revision's is held against it")
+		require(barred(1, 2), "an earlier revision's excuses its own")
+	})
+}

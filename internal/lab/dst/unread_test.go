@@ -1,0 +1,77 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A story blames an outage only for a time in which no leader heard of its chain's triggers at a new block.
+
+// lulls are the times in which that was so, for longer than a block explains.
+type lulls struct {
+	hindrance
+	block   uint64
+	heardAt order.Time
+}
+
+func (h *hindrances) lullsOf(chainID uint64) *lulls {
+	if h.lulls == nil {
+		h.lulls = map[uint64]*lulls{}
+	}
+	if h.lulls[chainID] == nil {
+		h.lulls[chainID] = new(lulls)
+	}
+	return h.lulls[chainID]
+}
+
+// heard takes an observation that has reached a leader.
+func (k *checker) heard(s *store, seen *wire.Observation) {
+	quiet, now := k.hindrances.lullsOf(seen.ChainID), k.w.wall()
+	answersAll := seen.At != (order.BlockRef{}) && seen.Book.Oldest == 0
+	counts := s.machine == k.w.leader() && s.ledger.Chain(seen.ChainID) != nil && seen.Epoch == s.ledger.Chain(seen.ChainID).Epoch
+	if !counts || len(seen.Readings) == 0 && !answersAll || seen.At.Number == quiet.block {
+		return
+	}
+	if now.Sub(quiet.heardAt) > k.w.chain(seen.ChainID).BlockTime+2*time.Second {
+		quiet.spans = append(quiet.spans, [2]order.Time{quiet.heardAt, now})
+	}
+	quiet.block, quiet.heardAt = seen.At.Number, now
+}
+
+// mostUnread returns for how much of a time a chain's triggers can have been unread.
+func (k *checker) mostUnread(chainID uint64, from, to order.Time) time.Duration {
+	quiet := k.hindrances.lullsOf(chainID)
+	return quiet.within(from, to) + max(to.Sub(max(quiet.heardAt, from)), 0) + storySlack
+}
+
+// auditUnread takes a stop that has just fired for the first time.
+func (k *checker) auditUnread(o *order.Order) {
+	const lately = 15 * time.Second
+	unread := time.Duration(o.Story.Fired.Unread) * time.Millisecond
+	most := k.mostUnread(o.Spec.ChainID, max(o.AcceptedAt, o.Story.DueAt.Add(-unread-lately)), o.Story.DueAt)
+	require(unread <= most, "%s says that it was unread for %s, where %s is the most", o.Spec.Key, unread, most)
+}
+
+func TestTheCheckerAllowsUnreadOnlyForAnOutage(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop := w.restingStops(c, 1)[0]
+		w.run(holdUp)
+		c.nodes[0].hangs, c.price = true, -7
+		w.run(10 * time.Second)
+		c.nodes[0].hangs = false
+		w.confirms(stop)
+		w.run(holdUp)
+		o, story, fired := *w.order(stop), *w.order(stop).Story, *w.order(stop).Story.Fired
+		o.Story, story.Fired = &story, &fired
+		w.checker.auditUnread(&o)
+		fired.Unread += 5000
+		objects("is the most", func() { w.checker.auditUnread(&o) })
+		var waits order.Tally
+		waits[order.ByUnread] = 5 * time.Second
+		story.Waits = waits.Pack()
+		objects("for unread", func() { w.checker.auditWaits(&o) })
+	})
+}
