@@ -46,11 +46,16 @@ func TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire(t *testing.T) 
 	c.awaitStatus("the leader warns", func(s *client.Status) bool {
 		return s.Health == "degraded" && warnsOf(s, "orders_forbidden", fmt.Sprintf("20 call function 0x%x", []byte(stops[0].Data[:4])))
 	})
-	if o := c.order("stop-0"); o.State != client.Waiting || o.LastCheck == nil || !strings.Contains(o.LastCheck.Detail, "policy") {
-		t.Fatalf("a forbidden stop reads as %+v", o)
-	}
 	c.awaitStatus("every node has the file", func(s *client.Status) bool {
 		return !warnsOf(s, "config_differs", "") && c.logged("signer-1", "reloaded") && c.logged("executor-1", "reloaded")
+	})
+	// A leader that reads the file first is outvoted, and forbids nothing, until another node's report comes.
+	eventually(t, "a forbidden stop says so", func() bool {
+		o := c.order("stop-0")
+		if o.State != client.Waiting {
+			t.Fatalf("a forbidden stop reads as %+v", o)
+		}
+		return o.LastCheck != nil && strings.Contains(o.LastCheck.Detail, "policy")
 	})
 	if again := c.post(stops[0]); again.status != http.StatusOK {
 		t.Fatalf("a retry of a saved order is answered %+v", again)
