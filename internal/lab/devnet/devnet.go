@@ -254,6 +254,7 @@ func (c *Cluster) shutDown() error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	err = errors.Join(err, c.ports.keep())
 	c.ports.release()
 	return errors.Join(err, c.lock.Unlock())
 }

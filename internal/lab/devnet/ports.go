@@ -1,11 +1,13 @@
 package devnet
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"syscall"
 )
 
 // Ports come from below the range that systems use for outgoing connections, one of which could
@@ -30,7 +32,7 @@ func (p *ports) next() (int, error) {
 	for range blocks * blockSize {
 		if p.last == 0 || (p.last+1)%blockSize == 0 {
 			block := firstPort + blockSize*rand.IntN(blocks)
-			if p.claims[block] != nil || p.claim(block) != nil {
+			if p.claims[block] != nil || isKept(block) || p.claim(block) != nil {
 				continue
 			}
 			p.last = block
@@ -69,6 +71,35 @@ func (p *ports) claim(block int) error {
 	}
 	p.claims[block] = listener
 	return nil
+}
+
+// keep leaves a closed connection on each block's first port, which the system remembers for a minute or so.
+// Meanwhile a stopped cluster can reclaim the block, and no new one chooses it.
+func (p *ports) keep() error {
+	for block, listener := range p.claims {
+		dialled, err := net.Dial("tcp", loopbackAt(block))
+		if err != nil {
+			return err
+		}
+		accepted, err := listener.Accept()
+		if err == nil {
+			err = errors.Join(accepted.(*net.TCPConn).CloseWrite(), accepted.Close()) // The end that closes first is remembered.
+		}
+		if err := errors.Join(err, dialled.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isKept listens without SO_REUSEADDR, so that a remembered connection makes it fail.
+func isKept(block int) bool {
+	strict := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) (err error) {
+		reached := socket.Control(func(fd uintptr) { err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 0) })
+		return errors.Join(reached, err)
+	}}
+	listener, err := strict.Listen(context.Background(), "tcp", loopbackAt(block))
+	return err != nil || listener.Close() != nil
 }
 
 func (p *ports) release() {

@@ -1,6 +1,9 @@
 package devnet
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
 // ClaimBlock returns the first of a run of ports that no cluster takes until the test ends.
 func ClaimBlock(t *testing.T) int {
@@ -32,5 +35,20 @@ func TestClustersNeverShareAPortThatNobodyListensOn(t *testing.T) {
 	address := []string{loopbackAt(clusters[0].last)}
 	if resumed.reclaim(address) == nil {
 		t.Error("a port of a running cluster was reclaimed")
+	}
+}
+
+func TestOnlyAStoppedClusterGetsItsPortsBack(t *testing.T) {
+	var stopped, resumed ports
+	port, err := stopped.next()
+	if err := errors.Join(err, stopped.keep()); err != nil {
+		t.Fatal(err)
+	}
+	if stopped.release(); !isKept(port / blockSize * blockSize) {
+		t.Error("a new cluster may choose its block")
+	}
+	defer resumed.release()
+	if err := resumed.reclaim([]string{loopbackAt(port)}); err != nil {
+		t.Error(err)
 	}
 }
