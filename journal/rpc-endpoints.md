@@ -39,3 +39,15 @@ were matched first, so reverts are. For the same reason a reply that is too larg
 
 go-ethereum 1.17.10 and anvil both accept a block hash with `requireCanonical` in `eth_estimateGas`, and neither answers for an
 orphan. For a client that refuses the hash, estimates go by number and count only if a pinned read succeeds after them.
+
+## The rules in detail, at version 8
+
+| If an endpoint | Kestrel |
+|---|---|
+| Fails, hangs or loses transactions | Asks the next one. |
+| Takes over three quarters of `max_check_age` | Leaves it out of checks. The check before a resend or a fee bump waits up to 5 s for it, if no second endpoint is quicker. A bump then needs a prompt check too. |
+| Is often slow, or has just refused calls | Prefers another for sends and to lead checks. |
+| Is behind | Reads from it only the blocks that it has. |
+| Alone shows a block, and then drops it or goes down | Forgets that block after about 10 s. Orders may wait until then. |
+| Fails a query with a known answer, contradicts itself, or is contradicted by two others | Ignores it until 5 s after it mends. |
+| Contradicts another, and nothing shows which is wrong | Uses neither answer. Compare them with a block explorer, and remove one or add a third. |
