@@ -81,3 +81,20 @@ The first such run made 440 calls a second, since no quota bounded the sifts and
 
 **Where the 19 s go,** beside a floor of 10.7. Firing takes about 3 s. Sifting then goes at 6,000 to 9,000 stops a second, and the sound ones are signed as it finds them.
 It seems bound by the providers' gas, which it shares with the checks: a sift of 1,000 sound stops took 1.6 s, and one of stale ones 0.3 to 0.8 s. Giving rehearsals only twice the gas of the reverts seen so far would spare most of the former. It was not tried.
+
+## The rules in detail, at version 8
+
+A stop that fails its check while its trigger holds is *blocked*. Its state is `waiting`. It is out of the queue, and causes no write and no event until it can run.
+Kestrel *sifts* such stops, a thousand at a time: one endpoint reads their conditions and tries their calls as their real sender. One that passes there and on a second endpoint joins the queue, and gets its check.
+
+| What blocks it | It is read again |
+|---|---|
+| A false condition | At each block, for the 512 calls with the most stops. One that is their trigger too comes first. |
+| A revert | When such a read shows a new value of its trigger, or a stop that reverted alike passes |
+| Either | In a slow round: every 5 s in a small book, and about every minute beside 100,000 |
+
+Tags with few blocked stops go first. While other orders wait, all this takes at most a quarter of the quotas. Once a stop's trigger has been false for 10 s, it rests as if it had never fired.
+
+A sift is not a check. It reads every condition as a [view](../docs/chains.md#conditions), skips postconditions, and its sender has code. So one blocked stop a second also gets a real check. Those that sifts cannot judge, or fail as no check has, get one every 3 s, up to 64 a second. If three in a row show the sifts wrong, all that failed alike join the queue.
+
+While most checks of a kind of stop fail, the queued ones of that kind are sifted first. So a stale crowd that fires with a cascade does not stand before it. That may take another quarter of the quotas.

@@ -119,3 +119,12 @@ It read what the simulation, the audit and the soak's judge had learnt of carrie
 An independent tester, a model, found that 15 of 16 guarded orders stayed queued while one of two endpoints was a block behind. Plain orders went on, and `status` said healthy.
 Such a check is also read at the lagging endpoint's head. Its answers were copied field by field, without a carrier's records, and so looked malformed. They are now copied whole.
 The simulation passed with this fault, so it does not yet require guarded orders to go on beside a lagging endpoint.
+
+## The rules in detail, at version 8
+
+[Guarded](../docs/guard.md) orders queue like any others. [Batched](../docs/guard.md#batches) ones leave in carriers of about 5 million gas, or an eighth of a block if that is less. In a backlog they vary from half that to nearly twice, so that they fill blocks.
+
+Orders ride together if they have the same priority, the same contract and the same call in their first condition. If that reads an order's own position, it rides with those that share another precondition's call, or else an argument of its own. If an order's next precondition has that call too, the guard makes it only once.
+An order waits up to a quarter of a block for company, unless it is urgent. One with `once` rides alone.
+
+A member without a `gas_limit` gets a million gas, or less with a tight `max_fee`, or what it needs. Behind others, that is its use there and its use alone together. If its `max_fee` cannot cover that, it goes at the head of a carrier. The sender's balance must cover the carrier's limit, which is about 1.5 million more than its members use.

@@ -42,3 +42,10 @@ The gate also hid a backlog at first. Its time did not count as waiting, so `ord
 ## What stays
 
 A lane without credit still rechecks one call a second, or [fewer behind a small quota](bug-214-lines-behind-a-small-quota.md), and still sends one every 2 s. Those were to go with this rule. But lanes of one executor share a purse, and whichever asks first takes it, so they are what keeps one lane from starving another.
+
+## The rules in detail, at version 8
+
+What is signed comes first. While a signed transaction waits for [quota](../docs/chains.md#rate-limits), only urgent orders are checked on its chain, in every shard. One that could not be mined anyway, as when its key has no funds, holds no order back.
+Urgent orders keep a quarter of the quota, which then pays for their sends too. A send that waits for quota counts against neither its order nor its endpoints.
+While the quota is spent, no-ops are signed without a read, and calls are rechecked only as often as it can pay for.
+Rate limits that let no transaction through for 10 s are an outage.

@@ -49,3 +49,14 @@ A provider that answered each call of a large batch with an error stopped all si
 A carrier's ample run asks for a whole carrier's gas and one member's more, which can pass a block's. A node that refused that made every order ride alone. Fewer members ask for no less, so what is halved is the surplus over a block's gas. It only bounds how many members are reached. A refusal that shows as silence or a cut connection is not covered.
 
 On real processes, behind a node that refuses such calls, 600 orders now take 34 transactions, where they took 600. All confirm, the last after 5 s (one run). A second reader, a model, found that no check is weakened: a member's own limit is in the calldata, which is not touched, and the guard records `NotReached` rather than give it less. A carrier's cap is never above a block's gas, so a member's run alone is never lowered. The cases of bugs 28, 34 and 222 to 224 pass, among them the venue that tests `gasleft()`.
+
+## The rules in detail, at version 8
+
+A sequencer may refuse a large transaction, or keep it and never mine it. Kestrel finds that limit by halving, and never cuts an order's own gas for it.
+
+1. Once blocks that had room have left a carrier out, its orders go again in halves, through other keys. For 15 s, or six blocks if that is longer, new carriers are half its size too.
+2. If its orders cannot leave, or no other key is free, it gets a no-op after 3 s and two blocks. That costs them no try. An order that has lost two carriers rides alone.
+3. If all its orders are then mined, the chain's carriers keep to half its bytes and gas. Larger ones that blocks have left out get their no-ops at once. The stores' log names each.
+4. The limit doubles every 30 s. Each time that it is met again it first holds four times as long, up to 10 minutes.
+
+Each halving delays its carriers' orders by about 5 s on quick blocks. A new leader learns the limit afresh. A chain that makes no blocks meanwhile shows no limit, and there a carrier gets its no-op after 25 s.

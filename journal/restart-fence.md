@@ -70,3 +70,11 @@ The simulation and the audit forbade a no-op that nothing called for. The simula
 
 A tester, a model, saw that the audit's allowance never ended on an idle lane. It now also needs a fault within the last 60 s. Neither judge counts the no-ops.
 `TestTheCheckerAllowsAFencesNoopOnlyDuringARestart`, `TestARestartExplainsNoopsOnlyUntilTheLanesNextCall` and `TestARestartExplainsNoNoopAMinuteLater` plant no-ops outside each allowance.
+
+## The rules in detail, at version 8
+
+So each lane first sends a *fence*: `max_in_flight_per_signer` no-ops, which is 16 on Ethereum and 128 on Base. A lost call is then either mined, which halts the shard, or can never run. One that two endpoints show as pending halts it at once. A chain's new orders wait until its fences are mined, which takes a few blocks. They wait at most 5 s for other chains.
+
+Calls that are already signed go first, and a lane signs its no-ops only as fast as the endpoints' quota lets it send them. So a small quota slows the fence, but leaves no nonce open for long. A call that is stuck ahead of the fence gets its no-op after 5 s and two blocks. Its order goes again, or fails as `delayed` if it has `once`.
+
+A poor lane opens no more no-ops once they have cost half of its spare balance, fee bumps included. It raises no tip past an eighth of that balance. If miners want more, `status` says that the lane needs funds.

@@ -80,3 +80,17 @@ None of 900 new seeds failed, nor of 300 with `-full 1 -slow 0.4`, where the old
 
 A no-op needed 25 s of standstill before. It now needs 25 s of wall time, or 24 s on slow blocks. A sound, pooled call that never stood first must have reached its deadline. An unfired stop needs 5 s.
 The audit and the soak's judge have the same times. [A second reader checked the weaker tests](wall-clock-read-again.md).
+
+## The rules in detail, at version 8
+
+So sound calls keep their tries behind three stuck ones with quick blocks, and behind one with 12 s blocks. A call [is charged](../docs/orders.md#tries) for its no-op only if it stood first for a whole turn. Time in which blocks cost more than `fee_ceiling` is no part of that.
+
+A carrier that may be [too large for its chain](../docs/scheduling.md#if-the-chain-takes-only-small-ones) gets its no-op sooner.
+
+A call that has waited 25 s and cannot be sent needs no turn, and gets its no-op with the first call's. A stop is one if its trigger is false, and a reorg has removed the block that fired it or it was signed a minute ago.
+
+Where blocks take over 5 s, the first call's last raise is fourfold, and each no-op tips as much as the one ahead of it. The lane also repeats those no-ops twice a second, in case the pools have lost them. On quick blocks it begins once a no-op has been left out. It does so for up to a minute, only with quota to spare, and only while nodes answer the repeats.
+
+A base fee above `noop_fee_ceiling` restarts the count. Tips never do, since Kestrel can only estimate them. If they stay that high for 40 s, every call gets its no-op, and none is charged.
+
+If nodes refuse the no-op too, the trouble was an outage. That time is taken off the clock, and the call outbids its own no-op. A call can keep its try through up to four minutes of that.
