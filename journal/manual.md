@@ -34,3 +34,12 @@ The tutorial's code blocks were extracted and run against anvil 1.7.1. The first
 Three of the recovery page's cases were run on a development cluster of three stores: `store open`, a restore under `kestrel drill --manual`, and `force-recover` as far as its halt.
 The restore lost 180 keys and 19 cancellations, and the drill reported no violation. The page had misquoted what `kestrel recover` prints when all is well.
 Both trials were made by the model that wrote the pages, so they show that the commands work, and not that a newcomer follows them.
+
+## At version 8
+
+The manual had grown back to 45,200 words by `wc -w`, of which 6,100 are generated, and the aim was 38,000. A model read every guide as a newcomer, under the rule that no reason, limit, format or upgrade step may go.
+
+**That saved only about 600 words.** Little was said twice. The thresholds of sifts, halving, carriers, fences, the clock and the choice of endpoints moved to their own pages here, each under "The rules in detail, at version 8". Plain sentences in place of packed ones took back much of what that saved.
+What is left is mostly limits and rare cases. So a shorter manual needs a product with fewer of those.
+
+The reading also found gaps. No page said what a *stop* is. The API's page lacked the watches, and the contracts' page one contract. The upgrade's page did not say that the mends of bug 734 and of bug 376's last part wait for the raise.
