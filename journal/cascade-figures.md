@@ -103,4 +103,4 @@ This is 1d73174b, with [bug 733's fix](bug-733-a-limit-never-tried-alone.md), ru
 **That fix alone costs 1.4 to 2.6 s of `R2` on Base, and 5 to 11 s of `R4`,** with the two smaller ones of bugs 732 and 734. `R4` and `R9` on Base are now slower than the ideal sender, and an enforced condition gains nothing there, since its reading takes more of the providers' gas.
 It was kept because a wrong answer comes before speed. The wrong answer needs a venue that hides a lack of gas.
 
-**Left to try.** An allow entry could declare that its function reverts when gas is short, as `enforced` does for a condition, and so spare all runs but one. [A guard that compares gas exactly](bug-594-parts-of-shared-work.md#options) would need no one's word. A fourth provider was not measured.
+An allow entry can now [declare that its function reverts when gas is short](declared-reverts.md), which spares all runs but one. [A guard that compares gas exactly](bug-594-parts-of-shared-work.md#options) would need no one's word. A fourth provider was not measured.

@@ -33,6 +33,7 @@ type benchCmd struct {
 	StoredKeys *int   `group:"Load" placeholder:"N" help:"Ended orders that the stores start with."`
 	Bare       bool   `group:"Load" help:"Send orders without preconditions or simulation."`
 	GasLimits  bool   `group:"Load" help:"Give each order of an R case a gas_limit, which by default none has."`
+	Declared   bool   `group:"Load" help:"Set reverts_without_gas for a guarded R case's venue, which by default lacks it."`
 	Quotas     bool   `group:"Load" help:"State the providers' quotas in an R case, which by default Kestrel must learn."`
 
 	Shape      string `group:"Cluster" placeholder:"small|brief" help:"brief, unless the case says otherwise."`
@@ -74,7 +75,7 @@ func (c *benchCmd) options() bench.Options {
 	layout.Guard = c.Guard
 	return bench.Options{
 		Case: c.Case, Only: c.Only, Seed: c.Seed, Seconds: countOr(c.Seconds, 0), Rate: countOr(c.Rate, 0), Batch: c.Batch, Requests: c.Requests,
-		Orders: countOr(c.Orders, 0), Resting: countOr(c.Resting, 0), StoredKeys: countOr(c.StoredKeys, 0), Bare: c.Bare, GasLimits: c.GasLimits, Quotas: c.Quotas,
+		Orders: countOr(c.Orders, 0), Resting: countOr(c.Resting, 0), StoredKeys: countOr(c.StoredKeys, 0), Bare: c.Bare, GasLimits: c.GasLimits, Declared: c.Declared, Quotas: c.Quotas,
 		Layout: layout, CPUs: c.CPUs, Set: c.Set, Dir: c.Dir, Keep: c.Keep, Profile: c.Profile,
 		Models: c.ChainModel, Elasticity: c.Elasticity, Market: c.Market, Room: c.Room, Providers: c.Providers, Burn: c.Burn, Hot: c.Hot, Trace: c.Trace, Nodes: c.Nodes,
 		Cluster: c.Cluster, Witnesses: c.Witness, Loaders: c.Loader, Progress: os.Stderr,

@@ -68,7 +68,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 		}
 		show("all", append(survey.Together, tryTreasury(ctx, urls, cluster.Keys, &chain.Policy.Treasury)...))
 		show("all", tryUsedKeys(ctx, urls, cluster.Keys))
-		show("all", unbatchedEntries(&chain.Policy))
+		show("all", costlyEntries(&chain.Policy))
 		show("all", unstatedQuotas(urls, chain.Quotas))
 		if survey.GasLimit > 0 {
 			perBlock := min(survey.GasLimit/orderGas, uint64(min(len(cluster.Keys)*chain.Window, chain.MaxInFlight)))
@@ -86,11 +86,16 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 	return nil
 }
 
-func unbatchedEntries(rules *policy.Rules) (findings []ethrpc.Finding) {
+func costlyEntries(rules *policy.Rules) (findings []ethrpc.Finding) {
 	for _, allow := range rules.Allow {
-		if !allow.Batched && slices.ContainsFunc(allow.Functions(), rules.Guards) {
-			detail := fmt.Sprintf("an allow entry for %s lacks batched = true, so each order pays for a carrier of its own; see docs/guard.md#batches", allow.To)
-			findings = append(findings, ethrpc.Finding{Grade: ethrpc.Costs, Trial: "batches", Detail: detail})
+		lacks := func(what string) {
+			findings = append(findings, ethrpc.Finding{Grade: ethrpc.Costs, Trial: "batches", Detail: fmt.Sprintf("an allow entry for %s lacks %s", allow.To, what)})
+		}
+		switch {
+		case !allow.Batched && slices.ContainsFunc(allow.Functions(), rules.Guards):
+			lacks("batched = true, so each order pays for a carrier of its own; see docs/guard.md#batches")
+		case allow.Batched && !allow.RevertsWithoutGas && allow.GasLimit == 0:
+			lacks("reverts_without_gas = true, so each order is simulated four times; before you set it, read docs/guard.md#venues-that-revert-without-gas")
 		}
 	}
 	return findings

@@ -30,21 +30,30 @@ func (r *Rules) Through(guard common.Address) *Rules {
 	return &routed
 }
 
-// Batches reports whether a guarded call may share a carrier, which takes the word of every entry that names its function.
-// If none does, it takes that of every entry for any data.
+// Batches reports whether a guarded call may share a carrier.
 func (r *Rules) Batches(call order.Call) bool {
-	var found, named, batched bool
+	return r.allSay(call, func(allow *Allow) bool { return allow.Batched })
+}
+
+// RevertsWithoutGas reports whether a batched call is declared to revert if it lacks gas.
+func (r *Rules) RevertsWithoutGas(call order.Call) bool {
+	return r.allSay(call, func(allow *Allow) bool { return allow.RevertsWithoutGas })
+}
+
+// allSay takes the word of every entry that names a call's function. If none does, it takes that of every entry for any data.
+func (r *Rules) allSay(call order.Call, says func(*Allow) bool) bool {
+	var found, named, said bool
 	for i := range r.Allow {
 		allow := &r.Allow[i]
 		switch names := len(allow.Selectors) > 0; {
 		case allow.To != call.To || !allow.selects(call.Data):
 		case !found || names && !named:
-			found, named, batched = true, names, allow.Batched
+			found, named, said = true, names, says(allow)
 		case names == named:
-			batched = batched && allow.Batched
+			said = said && says(allow)
 		}
 	}
-	return batched
+	return said
 }
 
 // Functions returns a call for each function that an entry names. For any data, it returns one without data.

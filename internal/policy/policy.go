@@ -65,6 +65,8 @@ type Allow struct {
 	Guarded bool
 	// Batched means that guarded calls may share a carrier.
 	Batched bool
+	// RevertsWithoutGas is the operator's word that a lack of gas never lets these calls succeed without their effect.
+	RevertsWithoutGas bool `json:",omitzero"`
 }
 
 // Call returns the *Violation that forbids a call, or nil. Of several entries for one address any

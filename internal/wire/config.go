@@ -68,6 +68,8 @@ type GuardedEntry struct {
 	To        common.Address
 	Selectors [][4]byte
 	Batched   bool
+	// RevertsWithoutGas comes from no build of version 7.
+	RevertsWithoutGas bool
 }
 
 // Finality says when a block is final: once Depth blocks stand on it and, with Tag, the chain's

@@ -100,7 +100,7 @@ type Verdict struct {
 	Verified bool
 	// Shared means that its whole carrier got no answer.
 	Shared bool
-	// InCompany means that it failed behind a member that may be the cause, which says nothing of it.
+	// InCompany means that its place behind other members may be why it failed, which says nothing of it.
 	InCompany bool
 	// Displaced means that it passed behind a member that was then left out, and is to be checked again at once.
 	Displaced bool
@@ -188,6 +188,9 @@ type Item struct {
 	Reached uint64
 	// Blocked asks a cross-check for its verdict, whether that is a pass or a failure. It counts from version 8.
 	Blocked bool
+	// SparesTrial means that its call is declared to revert without gas, and that nothing speaks against the usual limit.
+	// Behind other members, one run with that limit may then be its whole check.
+	SparesTrial bool
 }
 
 // Sign asks a signer to sign transactions and hand them to the journal.

@@ -3943,8 +3943,8 @@ func (z *Glimpse) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GuardedEntry) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = (*packedAddress)(&z.To).MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "To")
@@ -3955,6 +3955,7 @@ func (z *GuardedEntry) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBytes(o, (z.Selectors[za0001])[:])
 	}
 	o = msgp.AppendBool(o, z.Batched)
+	o = msgp.AppendBool(o, z.RevertsWithoutGas)
 	return
 }
 
@@ -4008,6 +4009,14 @@ func (z *GuardedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.RevertsWithoutGas, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RevertsWithoutGas")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4022,7 +4031,7 @@ func (z *GuardedEntry) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *GuardedEntry) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.To).Msgsize() + msgp.ArrayHeaderSize + (len(z.Selectors) * (4 * (msgp.ByteSize))) + msgp.BoolSize
+	s = 1 + (*packedAddress)(&z.To).Msgsize() + msgp.ArrayHeaderSize + (len(z.Selectors) * (4 * (msgp.ByteSize))) + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -4241,8 +4250,8 @@ func (z *Heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -4299,6 +4308,7 @@ func (z *Item) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Measures)
 	o = msgp.AppendUint64(o, z.Reached)
 	o = msgp.AppendBool(o, z.Blocked)
+	o = msgp.AppendBool(o, z.SparesTrial)
 	return
 }
 
@@ -4523,6 +4533,14 @@ func (z *Item) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.SparesTrial, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "SparesTrial")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4547,7 +4565,7 @@ func (z *Item) Msgsize() (s int) {
 	for za0001 := range z.After {
 		s += z.After[za0001].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize() + msgp.BoolSize + z.Came.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + (*packedAddress)(&z.OtherSender).Msgsize() + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.BytesPrefixSize + len(z.Accepted) + z.Tickets.Msgsize() + msgp.BoolSize + msgp.IntSize + z.Deadline.Msgsize() + msgp.BoolSize + z.Came.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

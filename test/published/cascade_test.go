@@ -32,6 +32,7 @@ var (
 	seed       = flag.Uint64("seed", uint64(rand.Uint32()), "decides the orders' sizes and markets")
 	nodes      = flag.String("nodes", "", "another build for the cluster's nodes, by its absolute path")
 	enforced   = flag.Bool("enforced", false, "declare that Aave enforces each loan's trigger")
+	declared   = flag.Bool("declared", false, "declare that the guarded venue reverts without gas")
 	lift       = flag.Float64("lift", 0, "the chain's max_fee_lift, in place of its default")
 	resultFile = flag.String("result", "", "where to write the JSON")
 )
@@ -65,7 +66,7 @@ func onEachNode(b *testing.B, run func(b *testing.B, kind string, start func(*te
 	if *resultFile == "" {
 		b.Skip("test/published/run installs the contracts, and starts this")
 	}
-	maps.Copy(result, map[string]any{"seed": *seed, "orders": *orders, "block_gas": *blockGas, "block_time": blockTime.String()})
+	maps.Copy(result, map[string]any{"seed": *seed, "orders": *orders, "block_gas": *blockGas, "block_time": blockTime.String(), "declared": *declared})
 	b.Run("anvil", func(b *testing.B) { run(b, "anvil", startAnvil) })
 	b.Run("geth", func(b *testing.B) { run(b, "geth", startGeth) })
 	must.Do(b, os.WriteFile(*resultFile, append(must.Get(json.Marshal(result)), '\n'), 0o600))
@@ -143,7 +144,7 @@ func startCluster(ctx context.Context, n *node, v venue, r route) *client.Client
 		Configure: func(file *config.File) {
 			chain := &file.Chains[0]
 			chain.BlockTime, chain.Guard, chain.Allow[0].Guarded = &config.Duration{Value: *blockTime}, new(config.Address(guard)), r.guarded
-			chain.Allow[0].Batched = r.guarded
+			chain.Allow[0].Batched, chain.Allow[0].RevertsWithoutGas = r.guarded, r.guarded && *declared
 			if *gasLimit != 0 { // The resolvers give none.
 				chain.Allow[0].GasLimit = gasLimit
 			}

@@ -24,7 +24,7 @@ type CarrierCheck struct {
 	riders []*Rider
 	checks []Check
 	moved  []*movedCheck
-	// ample is limited if every member gives its limit.
+	// ample ends with the last member that is sized. It is limited if none needs a trial.
 	limited, ample *simulation
 	// alone has, by their places, where members that give no limit run with nobody ahead.
 	alone    map[int]aloneRun
@@ -58,14 +58,15 @@ type Passage struct {
 // Carrier adds the reads that check some riders as one carrier from signer.
 func (p *Plan) Carrier(terms *Carriage, signer common.Address, riders []*Rider) CarrierCheck {
 	c := CarrierCheck{terms: terms, riders: riders, checks: make([]Check, len(riders)), alone: map[int]aloneRun{}}
+	sized := terms.spare(riders)
 	c.limited = p.simulate(terms, signer, riders, false)
 	c.ample = c.limited
 	if slices.ContainsFunc(riders, (*Rider).needsTrial) {
-		c.ample = p.simulate(terms, signer, riders, true)
+		c.ample = p.simulate(terms, signer, riders[:sized], true)
 	}
 	for i, r := range riders {
 		run := c.limited
-		if r.Spec.GasLimit == 0 {
+		if r.isSized() {
 			run = c.ample
 		}
 		c.checks[i] = p.member(r.Spec, r.After, seat{run, i})
@@ -104,7 +105,7 @@ func (p *Plan) member(spec *order.Spec, after []order.Slot, at seat) Check {
 	return c
 }
 
-// simulate adds a run of a carrier. If it is ample, each member that gives no limit has all the gas there is.
+// simulate adds a run of a carrier. If it is ample, each member that is sized has all the gas there is.
 func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider, ample bool) *simulation {
 	s := &simulation{riders: riders, updates: map[*chain.Answer][]contracts.Report{}}
 	s.carrier = contracts.Carrier{Opened: terms.Manifest.Opened, Reserve: terms.Manifest.Reserve, Members: make([]contracts.Member, len(riders))}
@@ -117,7 +118,7 @@ func (p *Plan) simulate(terms *Carriage, signer common.Address, riders []*Rider,
 		}
 		m.Needs = r.needs(&s.carrier)
 		switch {
-		case !ample || r.Spec.GasLimit != 0:
+		case !ample || !r.isSized():
 		case len(riders) == 1:
 			m.Call.Gas = r.most
 		case terms.hasReservoir():
@@ -154,7 +155,7 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
 		p.Result = c.moved[i].amend(p.Result, p.Result.Support == wire.Confirmed, answers)
 		p.trace = trace{updates: at.carrier.Members[i].Needs}
-		p.trace.ran = seat{c.limited, i}.ran(&answers[c.limited.query]) || seat{c.ample, i}.ran(&answers[c.ample.query])
+		p.trace.ran = seat{c.limited, i}.ran(&answers[c.limited.query]) || i < len(c.ample.riders) && seat{c.ample, i}.ran(&answers[c.ample.query])
 		p.updateGas = at.updateGas(&answers[at.query])
 		// The first member has nobody to blame, and so always gets a verdict.
 		p.Unreached = i > 0 && (at.unreached(&answers[at.query]) || p.Result.Passed && seat{c.limited, i}.unreached(&answers[c.limited.query]))
@@ -165,7 +166,11 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 	var ranAhead bool
 	for i := range passages {
 		p := &passages[i]
-		if p.Result.Passed && !p.Unreached && p.Spec.GasLimit == 0 {
+		switch {
+		case !p.Result.Passed || p.Unreached:
+		case p.spared:
+			c.terms.keepLimit(p)
+		case p.isSized():
 			p.Behind = ranAhead
 			c.size(p, i, answers)
 		}

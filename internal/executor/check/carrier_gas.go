@@ -68,6 +68,8 @@ type Rider struct {
 	most uint64
 	// supplies are those of its feeds.
 	supplies []order.Supply
+	// spared means that its run in company is its whole check.
+	spared bool
 }
 
 // Member returns the rider's entry in a manifest.
@@ -75,8 +77,11 @@ func (r *Rider) Member(limit, uses uint64) order.Member {
 	return order.Member{Order: r.Order, Revision: r.Spec.Revision, Turn: r.Turn, Tickets: r.Tickets, Gas: limit, Uses: uses, Deadline: r.Deadline}
 }
 
-// needsTrial reports whether the limit that the rider has is not its own, and is less than it could be.
-func (r *Rider) needsTrial() bool { return r.Spec.GasLimit == 0 && r.member.Call.Gas < r.most }
+// isSized reports whether the rider's limit is to be chosen by its runs with all the gas.
+func (r *Rider) isSized() bool { return r.Spec.GasLimit == 0 && !r.spared }
+
+// needsTrial reports whether such a limit is less than it could be.
+func (r *Rider) needsTrial() bool { return r.isSized() && r.member.Call.Gas < r.most }
 
 // Board returns an order as a rider, or why no carrier could hold it even alone.
 func (c *Carriage) Board(item *wire.Item) (*Rider, error) {

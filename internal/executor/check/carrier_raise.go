@@ -37,7 +37,7 @@ func (c *CarrierCheck) runAlone(p *Plan, signer common.Address) {
 	}
 	for i, r := range c.riders {
 		switch {
-		case r.Spec.GasLimit != 0:
+		case !r.isSized():
 		case i == 0:
 			c.alone[i] = aloneRun{seat: seat{c.ample, 0}, limited: seat{c.limited, 0}}
 		case c.terms.likelyRoomy(r, c.terms.Modest()):

@@ -102,7 +102,7 @@ func (s seat) result(spec *order.Spec, view *viewRun, answers func(at int) *chai
 	}
 	result := s.failure(spec, report)
 	switch {
-	case s.inCompany(answer):
+	case s.inCompany(answer), s.mayLackGas(report):
 		result.InCompany = result.Failure.Reason != order.Undecided || result.Unread != 0
 	case answer.Agreed && (report.Outcome == contracts.ConditionFalse || result.Unread != 0 || report.Outcome == contracts.NoCode):
 		result.Support = wire.Confirmed

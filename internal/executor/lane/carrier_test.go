@@ -43,6 +43,8 @@ type guardRig struct {
 	carried int
 	// gasCap, unless zero, is the most that the node gives a simulation.
 	gasCap uint64
+	// sparesTrial is for the orders' items.
+	sparesTrial map[*order.Spec]bool
 }
 
 func newGuardRig(t *testing.T) *guardRig {
@@ -153,6 +155,7 @@ func (r *guardRig) hand(work *wire.Work, specs []*order.Spec) (members []order.I
 		id := order.ID(i + 1)
 		spec.Key, work.Aside = strconv.Itoa(i), work.Aside || spec.Fetches()
 		work.Items = append(work.Items, wire.Item{Order: id, Spec: spec, Gas: r.verdicts[id].Gas, OwnGas: r.verdicts[id].Gas != 0, Unread: r.verdicts[id].Unread})
+		work.Items[i].SparesTrial = r.sparesTrial[spec]
 	}
 	r.signed, r.verdicts, r.carried = nil, map[order.ID]wire.Verdict{}, 0
 	r.Work(work, r.clock)

@@ -58,6 +58,8 @@ type Options struct {
 	Bare bool
 	// GasLimits gives each order of an R case a gas limit.
 	GasLimits bool
+	// Declared sets reverts_without_gas for the venue of a guarded R case.
+	Declared bool
 	// Quotas states the providers' quotas in an R case's cluster.toml.
 	Quotas bool
 	Layout devnet.Layout

@@ -112,6 +112,8 @@ func (p *plan) accepts(o Options) error {
 		return errors.New("--chain-model, --elasticity and --market go with the cases on full chains, C1 to C7 and the R cases")
 	case o.GasLimits && (p.contest == nil || p.contest.real == nil):
 		return errors.New("--gas-limits goes with the R cases, since the others' orders have limits anyway")
+	case o.Declared && (p.contest == nil || p.contest.real == nil || !p.contest.real.guarded || o.Burn || o.Cluster != ""):
+		return fmt.Errorf("--declared goes with the guarded parts of the R cases, on their own venue and cluster, and not with %s: choose parts with --only", p.label())
 	case (o.Quotas || o.Providers > 0 || o.Burn) && (p.contest == nil || p.contest.real == nil):
 		return errors.New("--quotas, --providers and --burn go with the R cases, which have providers and a venue")
 	case o.Burn && (p.contest.real.pools || p.contest.real.enforced):
@@ -157,6 +159,7 @@ func (p *plan) listChanges() {
 	note(p.Requests == Gathered, "the client gathers each millisecond's orders into one request")
 	note(p.Bare, "no preconditions or simulation")
 	note(p.GasLimits, "every order gives a gas limit")
+	note(p.Declared, "the venue's allow entry has reverts_without_gas")
 	note(p.Quotas, "the providers' quotas are stated")
 	note(!maps.Equal(p.mix, load.Standard()), "no doomed or exclusive orders")
 	note(p.patience > 0, "clients give up after %s", p.patience)
@@ -251,7 +254,7 @@ func (p *plan) load(chains []uint64) load.Config {
 func (p *plan) configure(file *config.File) error {
 	for i := 0; p.contest != nil && p.contest.real != nil && i < len(file.Chains); i++ {
 		if !p.Burn { // The perps contract is allowed already.
-			file.Chains[i].Allow = append(file.Chains[i].Allow, config.AllowFile{To: config.Address(p.contest.real.venue())})
+			file.Chains[i].Allow = append(file.Chains[i].Allow, config.AllowFile{To: config.Address(p.contest.real.venue()), RevertsWithoutGas: p.Declared})
 		}
 		if p.Quotas {
 			file.Chains[i].Quota = quotasOf(p.contest.real.providers)

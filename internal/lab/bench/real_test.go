@@ -1,15 +1,18 @@
 package bench
 
 import (
+	"fmt"
 	"os"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/audit"
 	"github.com/kestrel-perps/kestrel/internal/lab/load"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
 
 // plansOf returns the plan of each cluster that some parts of a case need.
@@ -77,6 +80,18 @@ func TestOnlyAnOptionGivesTheRCasesGasLimitsAndAnotherBuildGetsTheSameLoad(t *te
 			}
 			if p.GasLimits = true; must.Get(load.NewExchange(c.load())).Order(0).GasLimit == 0 {
 				t.Errorf("%s ignores --gas-limits", p.label())
+			}
+		}
+	}
+}
+
+func TestOnlyAnOptionDeclaresThatTheVenueRevertsAndTheResultSaysSo(t *testing.T) {
+	for _, declared := range []bool{false, true} {
+		for _, p := range plansOf("R2", Options{Declared: declared}) {
+			file := config.File{Chains: []config.ChainFile{{}}}
+			must.Do(t, p.configure(&file))
+			if file.Chains[0].Allow[0].RevertsWithoutGas != declared || strings.Contains(fmt.Sprint(p.changed), "reverts_without_gas") != declared {
+				t.Errorf("%s has %+v, and says %q", p.label(), file.Chains[0].Allow, p.changed)
 			}
 		}
 	}

@@ -60,6 +60,8 @@ type conditions struct {
 	denied [keyRoom]bool
 	// tradesOnce means that the exchange ignores all but the first trade of a transaction.
 	tradesOnce bool
+	// gasInHand is what a guarded trade with dearMark must have.
+	gasInHand uint64
 }
 
 type transaction struct {

@@ -60,6 +60,7 @@ type carriage struct {
 	// tradesOnce is the block's. ignored counts the calls that did nothing, since one had traded.
 	tradesOnce, traded bool
 	ignored            int
+	gasInHand          uint64
 }
 
 // served is what became of a member, and the market that it met.
@@ -118,6 +119,7 @@ func (b *block) carry(from common.Address, call order.Call, gas uint64, inBlock 
 	run = &carriage{
 		Carrier: carrier, market: b.market, used: b.tickets, time: b.Time, inBlock: inBlock, gas: gas, unspent: call.Value.Uint64(),
 		warm: map[string]bool{}, written: map[string]bool{}, updated: map[int]carried.Outcome{}, tradesOnce: b.conditions.tradesOnce,
+		gasInHand: b.conditions.gasInHand,
 	}
 	forData, floor := dataGas(call.Data)
 	run.spend(plainGas + forData + carryGas)
@@ -371,7 +373,8 @@ func (c *carriage) call(call *carried.Call, static bool) (result int64, ok bool)
 		needs = workGas
 	}
 	made := order.Call{To: call.To, Data: call.Data}
-	if (!trades || !static) && call.Gas >= needs && !bytes.HasSuffix(call.Data, []byte(spoiltMark)) {
+	starved := call.Gas < needs || call.Gas < c.gasInHand && bytes.HasSuffix(call.Data, []byte(dearMark))
+	if (!trades || !static) && !starved && !bytes.HasSuffix(call.Data, []byte(spoiltMark)) {
 		result, ok = c.market.execute(made, 0, c.inBlock)
 		ok = ok && c.market.takes(made, c.inBlock)
 	}

@@ -29,6 +29,7 @@ var routes = []struct {
 	{"plain", nil, 0},
 	{"guarded", []func(*world){guarded, unbatched}, 0},
 	{"batched", []func(*world){guarded}, 0},
+	{"declared", []func(*world){guarded, declared}, 0},
 	{"mixed", []func(*world){guarded}, 0.5},
 }
 

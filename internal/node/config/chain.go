@@ -135,7 +135,7 @@ func (c *checker) wei(place, key string, to *uint64, from *Amount, most uint64) 
 
 func (c *checker) allow(place string, f AllowFile, maxGas uint64) policy.Allow {
 	c.require(f.To != Address{}, place, "to: missing")
-	allow := policy.Allow{To: common.Address(f.To), NoCode: f.NoCode, Guarded: f.Guarded, Batched: f.Batched}
+	allow := policy.Allow{To: common.Address(f.To), NoCode: f.NoCode, Guarded: f.Guarded, Batched: f.Batched, RevertsWithoutGas: f.RevertsWithoutGas}
 	if f.GasLimit != nil {
 		allow.GasLimit = *f.GasLimit
 		c.require(allow.GasLimit >= params.TxGas && allow.GasLimit <= maxGas, place, "gas_limit: must be from %d to the chain's max_gas, which is %d", params.TxGas, maxGas)

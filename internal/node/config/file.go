@@ -192,6 +192,10 @@ type AllowFile struct {
 	// a postcondition that shows its trade. Every table that names the function must have it, or, if none does, every table for any data.
 	// See journal/bug-177-second-call-ignored.md.
 	Batched bool `toml:"batched,omitempty"`
+	// RevertsWithoutGas declares that these batched calls revert if they lack gas, so each is simulated once and not four times.
+	// It is off because a venue that catches that failure would leave the order confirmed with no trade. Turn it on if yours
+	// never does. Tables that overlap count as for `batched`. See journal/declared-reverts.md.
+	RevertsWithoutGas bool `toml:"reverts_without_gas,omitempty"`
 }
 
 // BackupFile is the [backup] table.

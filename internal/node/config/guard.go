@@ -23,6 +23,7 @@ func (c *checker) guard(place string, f *ChainFile) common.Address {
 		c.require(!allow.Guarded || f.Guard != nil, place, `guarded: the chain has no guard; write guard = "0x…" in [[chain]], above its first [[chain.allow]]`)
 		c.require(!allow.Guarded || !allow.NoCode, place, "guarded: cannot go with no_code, since the guard calls no address without code")
 		c.require(!allow.Batched || allow.Guarded, place, "batched: needs guarded = true in the same table, since only the guard makes batches")
+		c.require(!allow.RevertsWithoutGas || allow.Batched, place, "reverts_without_gas: needs batched = true in the same table, since it only shortens the check of a batch")
 	}
 	return common.Address(guard)
 }
@@ -41,9 +42,13 @@ func (c *checker) guards(cluster *Cluster) {
 	}
 }
 
-// routes lists a chain's guard, the functions that go through it, and those that are batched.
+// routes lists a chain's guard, the functions that go through it, those that are batched, and those that revert without gas.
 func routes(rules *policy.Rules) []string {
-	return slices.Concat([]string{fmt.Sprintf("guard %x", rules.Guard)}, functionsOf(rules, rules.Guards), []string{"batched"}, functionsOf(rules, rules.Batches))
+	lines := slices.Concat([]string{fmt.Sprintf("guard %x", rules.Guard)}, functionsOf(rules, rules.Guards), []string{"batched"}, functionsOf(rules, rules.Batches))
+	if declared := functionsOf(rules, rules.RevertsWithoutGas); len(declared) > 0 { // Otherwise builds of version 7 must agree on the file.
+		lines = slices.Concat(lines, []string{"reverts without gas"}, declared)
+	}
+	return lines
 }
 
 // functionsOf lists the addresses that are chosen for any data, and the functions that differ from their addresses.
@@ -69,7 +74,8 @@ func guardedEntries(rules *policy.Rules) (entries []wire.GuardedEntry) {
 	for _, allow := range rules.Allow {
 		isPlain := func(selector [4]byte) bool { return !rules.Guards(order.Call{To: allow.To, Data: selector[:]}) }
 		if slices.ContainsFunc(allow.Functions(), rules.Guards) {
-			entries = append(entries, wire.GuardedEntry{To: allow.To, Selectors: slices.DeleteFunc(slices.Clone(allow.Selectors), isPlain), Batched: allow.Batched})
+			selectors := slices.DeleteFunc(slices.Clone(allow.Selectors), isPlain)
+			entries = append(entries, wire.GuardedEntry{To: allow.To, Selectors: selectors, Batched: allow.Batched, RevertsWithoutGas: allow.RevertsWithoutGas})
 		}
 	}
 	return entries

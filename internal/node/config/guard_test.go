@@ -57,6 +57,7 @@ func TestAMistakeAboutTheGuardIsNamed(t *testing.T) {
 		"guarded: the chain has no guard":     withGuard("", toVenue+"guarded = true"),
 		"guarded: cannot go with no_code":     withGuard(theGuard, toVenue+"guarded = true\nno_code = true"),
 		"batched: needs guarded = true":       withGuard(theGuard, toVenue+"batched = true"),
+		"reverts_without_gas: needs batched":  withGuard(theGuard, toVenue+"guarded = true\nreverts_without_gas = true"),
 		"to: is the chain's guard":            withGuard(theGuard, "to = '"+theGuard+"'"),
 		"guard: is the zero address":          withGuard(common.Address{}.Hex()),
 		"guard: is one of the cluster's keys": withGuard(key.Hex()),
@@ -124,5 +125,32 @@ func TestTheTablesThatNameAFunctionDecideWhetherItIsBatched(t *testing.T) {
 			}
 		}
 		digests[c.want] = digest
+	}
+}
+
+func TestEveryTableThatNamesAFunctionMustDeclareThatItRevertsWithoutGas(t *testing.T) {
+	const one, batched = "selectors = ['0x01020304']\n", toVenue + "guarded = true\nbatched = true\n"
+	const declared = batched + "reverts_without_gas = true\n"
+	undeclared := must.Get(Parse(FileName, withGuard(theGuard, batched))).Describe()
+	for _, c := range []struct {
+		entries       []string
+		named, others bool
+	}{
+		{[]string{declared}, true, true},
+		{[]string{declared, batched}, false, false},
+		{[]string{declared, batched + one}, false, true},
+		{[]string{batched, declared + one}, true, false},
+		{[]string{batched, declared + one, batched + one}, false, false},
+	} {
+		cluster := must.Get(Parse(FileName, withGuard(theGuard, c.entries...)))
+		reverts := func(selector ...byte) bool {
+			return cluster.Chains[0].Policy.RevertsWithoutGas(order.Call{To: common.HexToAddress(theVenue), Data: selector})
+		}
+		if reverts(1, 2, 3, 4) != c.named || reverts(4, 3, 2, 1) != c.others {
+			t.Errorf("%q is misread", c.entries)
+		}
+		if slices.Equal(cluster.Describe().Parts, undeclared.Parts) == (c.named || c.others) {
+			t.Errorf("nodes wrongly compare %q with a file that declares nothing", c.entries)
+		}
 	}
 }

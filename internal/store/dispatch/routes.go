@@ -92,7 +92,7 @@ func (f *files) prevailingUpdates(chainID uint64) (updates []policy.Update) {
 func rulesOf(told *wire.ChainRules, updates []policy.Update) *policy.Rules {
 	rules := &policy.Rules{Guard: told.Guard, Updates: updates}
 	for _, entry := range told.Guarded {
-		rules.Allow = append(rules.Allow, policy.Allow{To: entry.To, Selectors: entry.Selectors, Guarded: true, Batched: entry.Batched})
+		rules.Allow = append(rules.Allow, policy.Allow{To: entry.To, Selectors: entry.Selectors, Guarded: true, Batched: entry.Batched, RevertsWithoutGas: entry.RevertsWithoutGas})
 	}
 	return rules
 }

@@ -163,10 +163,11 @@ func (c *Chain) justCarried(o *order.Order) bool {
 	return c.carrying.last != nil && c.carrying.last.ID == o.Seat.Carrier && o.State == order.Sent && o.Failure == nil
 }
 
-// memberSigned learns from such a member, and returns the gas that it will likely use.
-func (c *Chain) memberSigned(o *order.Order) float64 {
+// memberSigned learns from such a member, and returns the gas that it will likely use. A limit that had no trial teaches
+// nothing, or one that is too high would be handed on for ever.
+func (c *Chain) memberSigned(o *order.Order, sparesTrial bool) float64 {
 	member, known := &c.carrying.last.Manifest.Members[o.Seat.Place], c.functions.of(o.Spec)
-	if o.Spec.GasLimit == 0 {
+	if o.Spec.GasLimit == 0 && (!sparesTrial || o.Seat.RunsFirst()) {
 		known.carriedLimit = member.Gas - member.Raise
 	}
 	gas := c.carrying.receipts.of(member.Uses)

@@ -32,7 +32,7 @@ type gasWindow struct {
 	timedAt time.Duration
 }
 
-// simulatedGas returns what checking a batch's carriers takes. One runs twice if any member gives no limit, and such a member also runs twice alone.
+// simulatedGas returns what checking a batch's carriers takes. One runs twice if any member needs a trial, and such a member also runs twice alone.
 func (b *batch) simulatedGas() float64 {
 	var together, alone float64
 	for _, t := range b.tickets {
@@ -40,7 +40,7 @@ func (b *batch) simulatedGas() float64 {
 			continue
 		}
 		gas := float64(t.chain.functions.asMember(t.order.Spec))
-		if together += gas; t.order.Spec.GasLimit == 0 {
+		if together += gas; t.order.Spec.GasLimit == 0 && !t.sparesTrial() {
 			alone += 2 * coldCost * gas
 		}
 	}

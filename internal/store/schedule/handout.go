@@ -409,7 +409,7 @@ func (s *Scheduler) take(f *filling, t *Ticket, item wire.Item, charged bool) {
 	c, spec := t.chain, t.order.Spec
 	item.OwnGas, item.Unread, item.Came = t.gasLimit != 0, t.unread, s.came(t)
 	if spec.GasLimit == 0 {
-		item.Gas = cmp.Or(t.gasLimit, c.functions.gasLimit(t))
+		item.Gas, item.SparesTrial = cmp.Or(t.gasLimit, c.functions.gasLimit(t)), t.sparesTrial()
 	}
 	if t.servedRevision == spec.Revision && s.now.Monotonic-t.servedAt <= s.tuning.MaxCheckAge {
 		item.Served, item.Shown, t.served, t.shown = t.served, t.shown, 0, 0

@@ -36,7 +36,13 @@ func (t *Ticket) reroute() {
 		t.joinBook()
 	}
 	t.batched = t.guarded() && t.chain.Policy.Batches(t.order.Spec.Call)
+	t.revertsWithoutGas = t.batched && t.chain.Policy.RevertsWithoutGas(t.order.Spec.Call)
 	t.countReady(1)
+}
+
+// sparesTrial is as in a wire.Item. An order that has failed a check gets the whole trial, since its limit may have been the cause.
+func (t *Ticket) sparesTrial() bool {
+	return t.revertsWithoutGas && t.order.Spec.GasLimit == 0 && t.gasLimit == 0 && t.failedBehind == 0 && t.failures.Strength == 0
 }
 
 func (t *Ticket) countReady(times int) {

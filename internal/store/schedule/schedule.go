@@ -205,7 +205,7 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	c.signedBesideTrial(t, o, s.now)
 	var gas float64
 	if o.IsMember() {
-		gas = c.memberSigned(o)
+		gas = c.memberSigned(o, t.sparesTrial())
 	} else {
 		gas = c.functions.signed(o, t.reverts, s.now.Monotonic)
 		t.tag.gas = gas

@@ -70,8 +70,8 @@ type Ticket struct {
 	// refusals counts the writes that the ledger stopped at it. refusal is why, if that was in its present batch and not the first.
 	refusals int
 	refusal  error
-	// batched means that it is guarded, and that its allow entry lets it share a carrier.
-	batched bool
+	// batched means that it is guarded, and that its allow entry lets it share a carrier. revertsWithoutGas is that entry's too.
+	batched, revertsWithoutGas bool
 	// failedBehind counts its checks that have failed behind a member that ran. unread is for its item.
 	failedBehind, unread int
 	// gasLimit, unless zero, is the limit that its next check should try.
