@@ -47,6 +47,8 @@ type Problem struct {
 	Field string `json:"field,omitzero"`
 	// Order is the saved order of a 409. In a batch it is beside the problem instead.
 	Order *Order `json:"order,omitzero"`
+	// Position comes with stale_position, and is the one to send instead.
+	Position string `json:"position,omitzero"`
 }
 
 func (p *Problem) Error() string {
@@ -74,6 +76,7 @@ const (
 	CodeTooLate          = "too_late"
 	CodeAlreadyConfirmed = "already_confirmed"
 	CodeStaleSettings    = "stale_settings"
+	CodeStalePosition    = "stale_position"
 	CodeVersionRequired  = "version_required"
 	CodeCursorGone       = "cursor_gone"
 	CodeTooLarge         = "too_large"
@@ -106,6 +109,7 @@ var statusOf = map[string]int{
 	CodeTooLate:          http.StatusConflict,
 	CodeAlreadyConfirmed: http.StatusConflict,
 	CodeStaleSettings:    http.StatusConflict,
+	CodeStalePosition:    http.StatusConflict,
 	CodeVersionRequired:  http.StatusConflict,
 	CodeCursorGone:       http.StatusGone,
 	CodeTooLarge:         http.StatusRequestEntityTooLarge,

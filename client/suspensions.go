@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -91,8 +92,19 @@ func (c *Client) Suspensions(ctx context.Context) (*SuspensionList, error) {
 }
 
 // Suspend needs an admin token, and is safe to repeat. Once it has succeeded, no order that it covers gets a try. Those that are signed finish.
+// No try of it, however late, undoes a lift that follows its return.
 func (c *Client) Suspend(ctx context.Context, input SuspendInput) (*SuspensionList, error) {
-	return change[SuspensionList](ctx, c, http.MethodPost, "/v1/suspensions/add", input)
+	for position, wrote := "0", false; ; wrote = true { // A shard that had no need to refuse the position has made the change.
+		var list SuspensionList
+		end := c.ask(ctx, http.MethodPost, "/v1/suspensions/add?position="+url.QueryEscape(position), input)
+		switch err := end.decode(&list); {
+		case err == nil:
+			return &list, nil
+		case end.answer == nil || end.answer.problem == nil || end.answer.problem.Code != CodeStalePosition:
+			return nil, verdict(err, wrote || end.unsure)
+		}
+		position = end.answer.problem.Position
+	}
 }
 
 // Lift needs an admin token, and is safe to repeat. It returns the suspensions that are left.

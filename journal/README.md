@@ -491,4 +491,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [734](bug-734-cheaper-and-dearer-at-once.md) | One member ahead spares work, and another adds some |
 | [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |
 | [746 to 748](bug-746-half-a-copy-founds-a-shard.md) | A store with half a copy brought its shard back empty, beside a sound backup |
-| [750](bug-750-a-suspension-comes-back.md) | A suspension comes back after its lift |
+| [750, 764 to 766](bug-750-a-suspension-comes-back.md) | A suspension came back after its lift, and other delayed commands undid later ones |

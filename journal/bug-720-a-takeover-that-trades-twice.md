@@ -15,4 +15,6 @@ The guide was followed to the letter on real processes, beside a scripted keeper
 | Have `--release` refuse after a recovery | The lost change may be the suspension itself, and then there is no lift to refuse. |
 | **Correct the steps** | Chosen |
 
-The corrected steps gave every position one entry and one exit: through a failover with two shards, after a rolling upgrade from version 7, and with a restore during the rehearsal and after the lift. Each was run once or twice. No test in the repository follows the guide.
+The corrected steps gave every position one entry and one exit: through a failover with two shards, after a rolling upgrade from version 7, and with a restore during the rehearsal and after the lift. Each was run once or twice.
+
+**Test.** `TestTheGuideToATakeoverTradesEachPositionOnce` follows the steps in the simulation, on both routes, with and without a restore. The old steps fail it in both ways.

@@ -17,7 +17,8 @@ It is [sifted](blocked-stops.md) until it passes, and the order records its firs
 | What does `add` take for a slip? | [One that neither the allow list nor an order bears out](bug-687-a-suspension-of-nothing.md) | |
 | Where is the report made? | In the Go client, from the listings of open and of failed orders | A list kept by the suspension: a write for each pass, for a report that is read a few times. Open orders alone: beside a live keeper most that passed are soon cancelled, by their client or their watch. |
 | Are top-ups covered? | No | What is signed may need them to finish. |
-| What stops a delayed copy of a lift? | It names the entry that set the suspension, in each shard | By name alone it would end the next suspension of that name. A delayed `add` only suspends again, so it needs no such read, and works with a shard down. |
+| What stops a delayed copy of a lift? | It names the entry that set the suspension, in each shard | By name alone it would end the next suspension of that name. |
+| And of an `add`? | It names [the shard's last lift](bug-750-a-suspension-comes-back.md) | At first nothing did, since it "only suspends again". |
 | Cancelling a million orders | 4,096 to an entry, with the suspension in force until the last | |
 
 These were argued on paper, and none was measured. With no suspension, a try costs one test of an empty list.

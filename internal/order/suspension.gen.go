@@ -84,8 +84,8 @@ func (z *Rehearsal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*packedAddress)(&z.Contract).MarshalMsg(o)
@@ -113,6 +113,11 @@ func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Since)
+	if z.At == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o = msgp.AppendUint64(o, *z.At)
+	}
 	return
 }
 
@@ -213,6 +218,25 @@ func (z *Suspension) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.At = nil
+		} else {
+			if z.At == nil {
+				z.At = new(uint64)
+			}
+			*z.At, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "At")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -228,5 +252,10 @@ func (z *Suspension) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Suspension) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + (*packedAddress)(&z.Contract).Msgsize() + msgp.BytesPrefixSize + len(z.Selector) + msgp.StringPrefixSize + len(z.Prefix) + z.Set.Msgsize() + msgp.Uint64Size + msgp.StringPrefixSize + len(z.LiftedBy) + z.Next.Msgsize() + z.Last.Msgsize() + msgp.Uint64Size
+	if z.At == nil {
+		s += msgp.NilSize
+	} else {
+		s += msgp.Uint64Size
+	}
 	return
 }

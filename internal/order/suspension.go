@@ -33,6 +33,8 @@ type Suspension struct {
 	Next, Last ID
 	// Since is the entry from which the chain has had some suspension without a break. So one that replaces another takes over its passes.
 	Since uint64
+	// At, in a request, is the only position at which it may be set, unless it is nil. A shard's position is the index of its last lift.
+	At *uint64
 }
 
 // Rehearsal is what was found of an order's check while it was suspended.

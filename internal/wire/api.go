@@ -200,7 +200,7 @@ const (
 	Indeterminate
 	Busy
 	NotFound
-	// Gone means that the events after the cursor have been deleted.
+	// Gone means that the events after the cursor have been deleted, or that the position of Suspend has passed, and Cursor is the present one.
 	Gone
 	Denied
 )

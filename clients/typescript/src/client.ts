@@ -214,23 +214,31 @@ export class Kestrel {
     return (await this.#look<SuspensionList>("/v1/suspensions", options)).suspensions;
   }
 
-  /** Needs an admin token. Once it has resolved, no order that it covers is signed. Returns all suspensions. */
-  suspend(suspension: SuspendInput, options?: CallOptions): Promise<Suspension[]> {
-    return this.#changeSuspensions("add", suspension, options);
+  /**
+   * Needs an admin token. Once it has resolved, no order that it covers is signed, and no late try of it undoes a lift.
+   * Returns all suspensions.
+   */
+  async suspend(suspension: SuspendInput, options?: CallOptions): Promise<Suspension[]> {
+    // A shard that had no need to refuse a position has made the change.
+    for (let position = "0", wrote = false; ; wrote = true) {
+      const ending = await this.#changeSuspensions(`add?position=${encodeURIComponent(position)}`, suspension, options);
+      if (!ending.problem?.position)
+        return replyOf({ ...ending, unsure: wrote || ending.unsure }, writeError).suspensions;
+      position = ending.problem.position;
+    }
   }
 
   /**
    * Ends one that `suspensions` or `suspend` has returned, and releases or cancels the orders that would have gone.
    * Needs an admin token. Returns the suspensions that are left.
    */
-  lift({ name, setIn }: Suspension, orders: "release" | "cancel", options?: CallOptions): Promise<Suspension[]> {
-    return this.#changeSuspensions("lift", { name, setIn, orders }, options);
+  async lift({ name, setIn }: Suspension, orders: "release" | "cancel", options?: CallOptions): Promise<Suspension[]> {
+    return replyOf(await this.#changeSuspensions("lift", { name, setIn, orders }, options), writeError).suspensions;
   }
 
-  async #changeSuspensions(verb: string, input: object, options?: CallOptions): Promise<Suspension[]> {
+  #changeSuspensions(verb: string, input: object, options?: CallOptions): Promise<Ending<SuspensionList>> {
     const path = `/v1/suspensions/${verb}`;
-    const request: Request = { method: "POST", path, body: encode(input), patienceMs: bulkPatienceMs };
-    return replyOf(await this.#send<SuspensionList>(request, options), writeError).suspensions;
+    return this.#send({ method: "POST", path, body: encode(input), patienceMs: bulkPatienceMs }, options);
   }
 
   async #look<T>(path: string, options?: CallOptions): Promise<T> {

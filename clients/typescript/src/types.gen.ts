@@ -712,6 +712,10 @@ export interface Problem {
    * `order` is the saved order of a 409. In a batch it is beside the problem instead.
    */
   order?: Order;
+  /**
+   * `position` comes with stale_position, and is the one to send instead.
+   */
+  position?: string;
 }
 
 /**

@@ -187,4 +187,6 @@ test("a suspension keeps an order unsigned, and its lift cancels what would have
   assert.deepEqual(await kestrel.lift(held, "cancel"), []);
   const { failure, wouldHaveGone } = await kestrel.wait("suspended-1");
   assert.deepEqual([failure?.reason, typeof wouldHaveGone?.blockNumber], ["cancelled", "bigint"]);
+  const [again] = await kestrel.suspend({ ...suspension, ahead: true }); // The lift has moved the position.
+  assert.deepEqual(await kestrel.lift(again ?? assert.fail(), "release"), []);
 });

@@ -56,7 +56,7 @@ func (s *server) routes() []route {
 		{"POST /v1/lanes/{chain_id}/{signer}/accept", s.acceptNonce, tokens.Admin, &l.admin, freeBody, nil},
 		{"PATCH /v1/chains/{chain_id}", s.setChain, tokens.Admin, &l.admin, freeBody, nil},
 		{"GET /v1/suspensions", s.suspensions, tokens.Read, &l.pages, 0, nil},
-		{"POST /v1/suspensions/add", s.suspend, tokens.Admin, &l.admin, freeBody, nil},
+		{"POST /v1/suspensions/add", s.suspend, tokens.Admin, &l.admin, freeBody, []string{"position"}},
 		{"POST /v1/suspensions/lift", s.lift, tokens.Admin, &l.admin, freeBody, nil},
 		{"GET /v1/watches", s.watches, tokens.Read, &l.admin, 0, nil},
 		{"GET /v1/watches/{name}", s.watches, tokens.Read, &l.admin, 0, nil},

@@ -49,6 +49,10 @@ func read(ctx context.Context, shard *storeclient.Shard, request wire.Request) (
 
 // change asks for a change in the token's name. It goes on if the client leaves, since it may be applied either way.
 func (x *exchange) change(shard *storeclient.Shard, request wire.Request) (reply *wire.Reply, unsure bool, refusal *client.Problem) {
+	return x.changeUntil(context.Background(), shard, request)
+}
+
+func (x *exchange) changeUntil(ctx context.Context, shard *storeclient.Shard, request wire.Request) (reply *wire.Reply, unsure bool, refusal *client.Problem) {
 	if refusal := x.lapsed(); refusal != nil {
 		return nil, false, refusal
 	}
@@ -56,7 +60,7 @@ func (x *exchange) change(shard *storeclient.Shard, request wire.Request) (reply
 	if x.generations != nil {
 		request.Generation = &x.generations[shard.Number]
 	}
-	reply, unsure, refusal = ask(context.Background(), shard, 0, request)
+	reply, unsure, refusal = ask(ctx, shard, 0, request)
 	if refusal != nil && unsure || refusal == nil && len(reply.Results) != len(request.Submit)+len(request.Cancel) {
 		refusal = outcomeUnknown()
 	}

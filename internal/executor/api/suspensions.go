@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -21,11 +22,17 @@ var (
 	liftRule    = ruleFor[client.LiftInput]("LiftInput")
 )
 
-// suspend needs no position: a copy that is delayed past a lift only suspends again, with a warning.
+// lateShardPatience is how long a refusal of a position waits for the other shards, whose orders trade meanwhile.
+const lateShardPatience = 50 * time.Millisecond
+
+// suspend always works without a position, as a pause does. The clients send one, and learn the present one from its refusal.
 func (s *server) suspend(x *exchange) *client.Problem {
-	input, refusal := decode[client.SuspendInput](x.body, suspendRule)
-	if refusal != nil {
+	input, badBody := decode[client.SuspendInput](x.body, suspendRule)
+	at, badPosition := x.logPosition(len(s.Store.Shards))
+	if refusal := cmp.Or(badBody, badPosition); refusal != nil {
 		return refusal
+	} else if x.query.Has("position") && slices.Contains(at, nil) {
+		return fieldProblem(client.CodeInvalidField, "position", "must be 0, or one that a refusal of this request gave")
 	}
 	asked := &order.Suspension{Name: input.Name, ChainID: input.ChainID, Contract: *cmp.Or(input.Contract, &common.Address{}), Prefix: input.Prefix}
 	if input.Function != "" {
@@ -49,7 +56,11 @@ func (s *server) suspend(x *exchange) *client.Problem {
 			return refusal
 		}
 	}
-	return s.changeSuspensions(x, func(int) wire.Request { return wire.Request{Suspend: asked} })
+	return s.changeSuspensions(x, at, func(shard int) wire.Request {
+		own := *asked
+		own.At = at[shard]
+		return wire.Request{Suspend: &own}
+	})
 }
 
 // matchesNothing refuses a suspension that neither the allow list nor any order bears out, since a slip would leave the orders that
@@ -68,6 +79,9 @@ func (s *server) matchesNothing(x *exchange, asked *order.Suspension) *client.Pr
 			slices.ContainsFunc(reply.Overview.Suspensions, func(v wire.SuspensionView) bool {
 				return v.Suspension.Name == asked.Name && (v.Covered > 0 || v.Suspension.SetIn != 0)
 			})
+		if mayMatch[shard.Number] {
+			cancel()
+		}
 		return silent
 	})
 	if slices.Contains(mayMatch, true) {
@@ -100,24 +114,30 @@ func (s *server) lift(x *exchange) *client.Problem {
 	} else if len(input.SetIn) != len(s.Store.Shards) {
 		return fieldProblem(client.CodeInvalidField, "set_in", "must be as GET /v1/suspensions gives it")
 	}
-	return s.changeSuspensions(x, func(shard int) wire.Request {
+	return s.changeSuspensions(x, nil, func(shard int) wire.Request {
 		return wire.Request{Lift: &wire.Lift{Name: input.Name, SetIn: input.SetIn[shard], Cancel: input.Orders == client.LiftCancels}}
 	})
 }
 
 // changeSuspensions asks every shard, whatever the others answer. One that has no such suspension to lift has nothing left to do.
-func (s *server) changeSuspensions(x *exchange, request func(shard int) wire.Request) *client.Problem {
+func (s *server) changeSuspensions(x *exchange, at logPosition, request func(shard int) wire.Request) *client.Problem {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	present := slices.Clone(at)
 	overviews, changed := make([]*wire.Overview, len(s.Store.Shards)), make([]bool, len(s.Store.Shards))
 	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		if refusal := s.lacksSuspensions(shard); refusal != nil {
+		if refusal := s.lacksSuspensions(ctx, shard); refusal != nil {
 			return refusal
 		}
-		reply, unsure, refusal := x.change(shard, request(shard.Number))
+		reply, unsure, refusal := x.changeUntil(ctx, shard, request(shard.Number))
 		switch changed[shard.Number] = unsure || refusal == nil; {
 		case refusal == nil:
 			overviews[shard.Number] = reply.Overview
 		case reply != nil && reply.Problem == wire.NotFound:
 			overviews[shard.Number], refusal = &wire.Overview{}, nil
+		case reply != nil && reply.Problem == wire.Gone:
+			present[shard.Number] = &reply.Cursor
+			time.AfterFunc(lateShardPatience, cancel)
 		case reply != nil && reply.Problem == wire.Denied:
 			refusal = problem(client.CodeConflict, "%s", reply.Detail)
 		}
@@ -125,18 +145,21 @@ func (s *server) changeSuspensions(x *exchange, request func(shard int) wire.Req
 	})...)
 	if slices.Contains(changed, true) {
 		s.Node.Log.Info("suspensions changed", "by", x.token.Name, "request", excerpt(x.body), "everywhere", refusal == nil)
-		if refusal != nil {
-			return problem(client.CodeOutcomeUnknown, "only some shards may have the change (%s); make it again, through any executor", refusal.Detail)
-		}
 	}
-	if refusal == nil {
+	switch {
+	case refusal == nil:
 		x.sendValue(client.SuspensionList{Suspensions: suspensionsOf(overviews, false)})
+	case !slices.Equal(present, at):
+		refusal = problem(client.CodeStalePosition, "a suspension has been lifted since this position; if this one is still wanted, send it again with position=%s", present)
+		refusal.Position = present.String()
+	case slices.Contains(changed, true):
+		refusal = problem(client.CodeOutcomeUnknown, "only some shards may have the change (%s); make it again, through any executor", refusal.Detail)
 	}
 	return refusal
 }
 
-func (s *server) lacksSuspensions(shard *storeclient.Shard) *client.Problem {
-	version, refusal := s.versionUpTo(shard, order.SuspensionsFrom)
+func (s *server) lacksSuspensions(ctx context.Context, shard *storeclient.Shard) *client.Problem {
+	version, refusal := s.versionUpTo(ctx, shard, order.SuspensionsFrom)
 	if refusal == nil && version < order.SuspensionsFrom {
 		return needsUpgrade("suspension", order.SuspensionsFrom, version)
 	}
@@ -147,7 +170,7 @@ func (s *server) lacksSuspensions(shard *storeclient.Shard) *client.Problem {
 func (s *server) suspensions(x *exchange) *client.Problem {
 	overviews := make([]*wire.Overview, len(s.Store.Shards))
 	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		if refusal := s.lacksSuspensions(shard); refusal != nil {
+		if refusal := s.lacksSuspensions(x.request.Context(), shard); refusal != nil {
 			return refusal
 		}
 		reply, refusal := read(x.request.Context(), shard, wire.Request{Stopped: true, By: x.reader()})

@@ -2,10 +2,12 @@ package api
 
 import (
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -46,5 +48,34 @@ func TestASuspensionThatNothingBearsOutIsRefused(t *testing.T) {
 		if got.problem.Field != c.refusedField || (got.status == http.StatusOK) != (c.refusedField == "") {
 			t.Errorf("%+v: got %d %s", c, got.status, got.body)
 		}
+	}
+}
+
+// Bug 750.
+func TestAClientLearnsEachShardsPositionAndASilentShardHoldsUpNoOther(t *testing.T) {
+	var back atomic.Bool
+	var granted [2]atomic.Bool
+	r := newRig(t, 2)
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		o := overviewOf(shard)
+		switch o.Versions.Cluster = order.SuspensionsFrom; {
+		case request.Suspend == nil:
+		case shard == 1 && !back.Load():
+			return nil
+		case request.Suspend.At == nil || *request.Suspend.At != uint64(5+shard):
+			return &wire.Reply{Problem: wire.Gone, Cursor: uint64(5 + shard)}
+		default:
+			granted[shard].Store(true)
+			back.Store(true)
+		}
+		return &wire.Reply{Overview: o}
+	})
+	const body = `{"name":"s","chain_id":9001}`
+	if got := r.expect("POST /v1/suspensions/add?position=0", body, http.StatusConflict, client.CodeStalePosition); got.problem.Position != "5.0" {
+		t.Errorf("got %s", got.body)
+	}
+	r.expect("POST /v1/suspensions/add?position=5.", body, http.StatusBadRequest, client.CodeInvalidField)
+	if _, err := r.client().Suspend(t.Context(), client.SuspendInput{Name: "s", ChainID: 9001}); err != nil || !granted[0].Load() || !granted[1].Load() {
+		t.Errorf("got %v", err)
 	}
 }

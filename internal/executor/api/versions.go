@@ -30,10 +30,10 @@ func (s *server) versionFor(shard *storeclient.Shard, entries []*entry) (uint8, 
 		version, _ := e.spec.NeedsVersion()
 		needed = max(needed, version)
 	}
-	return s.versionUpTo(shard, needed)
+	return s.versionUpTo(context.Background(), shard, needed)
 }
 
-func (s *server) versionUpTo(shard *storeclient.Shard, needed uint8) (uint8, *client.Problem) {
+func (s *server) versionUpTo(ctx context.Context, shard *storeclient.Shard, needed uint8) (uint8, *client.Problem) {
 	if needed == 0 {
 		return 0, nil
 	}
@@ -42,7 +42,7 @@ func (s *server) versionUpTo(shard *storeclient.Shard, needed uint8) (uint8, *cl
 	if known, ok := cached.(knownVersion); ok && known.version >= needed && known.leaderSince.Equal(since) {
 		return known.version, nil
 	}
-	reply, refusal := read(context.Background(), shard, wire.Request{Overview: true})
+	reply, refusal := read(ctx, shard, wire.Request{Overview: true})
 	if refusal != nil {
 		return 0, refusal
 	}

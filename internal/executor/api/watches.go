@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/client"
@@ -64,7 +62,7 @@ func keptForWatches() *client.Problem {
 
 // askOfWatch sends a request that a store of an older build would not understand. send makes it.
 func (s *server) askOfWatch(shard *storeclient.Shard, name string, send func() (*wire.Reply, *client.Problem)) (*wire.Reply, *client.Problem) {
-	version, refusal := s.versionUpTo(shard, order.WatchesFrom)
+	version, refusal := s.versionUpTo(context.Background(), shard, order.WatchesFrom)
 	if refusal != nil {
 		return nil, refusal
 	} else if version < order.WatchesFrom {
@@ -80,49 +78,31 @@ func (s *server) askOfWatch(shard *storeclient.Shard, name string, send func() (
 	}
 }
 
-// A position has each shard's Overview.WatchesAt, with dots between them. That of a shard which did not answer is empty.
-
 func watchListOf(overviews []*wire.Overview) client.WatchList {
-	parts, silent := make([]string, len(overviews)), []int(nil)
+	at, silent := make(logPosition, len(overviews)), []int(nil)
 	for shard, overview := range overviews {
 		if overview != nil {
-			parts[shard] = strconv.FormatUint(overview.WatchesAt, 10)
+			at[shard] = &overview.WatchesAt
 		} else {
 			silent = append(silent, shard)
 		}
 	}
-	return client.WatchList{Watches: watchesOf(overviews), Position: strings.Join(parts, "."), Silent: silent}
-}
-
-// watchesPosition returns the query's, with nil for each shard that it lacks.
-func (x *exchange) watchesPosition(shards int) ([]*uint64, *client.Problem) {
-	at := make([]*uint64, shards)
-	if !x.query.Has("position") {
-		return at, nil
-	}
-	parts := strings.Split(x.query.Get("position"), ".")
-	for shard, part := range parts {
-		number, err := strconv.ParseUint(part, 10, 64)
-		if len(parts) != shards || err != nil && part != "" {
-			return nil, fieldProblem(client.CodeInvalidField, "position", "must be one that GET /v1/watches gave")
-		} else if err == nil {
-			at[shard] = &number
-		}
-	}
-	return at, nil
+	return client.WatchList{Watches: watchesOf(overviews), Position: at.String(), Silent: silent}
 }
 
 // changeEverywhere returns each shard's overview after a change. One that had no such watch to remove gives none.
 func (s *server) changeEverywhere(x *exchange, change *wire.WatchChange) ([]*wire.Overview, *client.Problem) {
-	at, refusal := x.watchesPosition(len(s.Store.Shards))
-	if refusal != nil {
+	at, refusal := x.logPosition(len(s.Store.Shards))
+	if !x.query.Has("position") {
+		return nil, fieldProblem(client.CodeMissingField, "position", "is required in the query, so that a delayed request undoes no later change; GET /v1/watches gives it")
+	} else if refusal != nil {
 		return nil, refusal
 	}
 	overviews, unsure := make([]*wire.Overview, len(s.Store.Shards)), make([]bool, len(s.Store.Shards))
 	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
 		reply, refusal := s.askOfWatch(shard, change.Name, func() (reply *wire.Reply, refusal *client.Problem) {
 			own := *change
-			if own.At = at[shard.Number]; own.At == nil && x.query.Has("position") {
+			if own.At = at[shard.Number]; own.At == nil {
 				return nil, problem(client.CodeUnavailable, "shard %d did not answer when this position was taken", shard.Number)
 			}
 			reply, unsure[shard.Number], refusal = x.change(shard, wire.Request{Watch: &own})

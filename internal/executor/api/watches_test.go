@@ -127,12 +127,12 @@ func TestAWatchIsAddedToEveryShardOrItsOutcomeIsUnknown(t *testing.T) {
 		}
 		return savedWatch(shard, request)
 	})
-	got := as[client.Watch](t, r.expect("POST /v1/watches/add", bodyOf(loans()), http.StatusOK, ""))
+	got := as[client.Watch](t, r.expect("POST /v1/watches/add?position=0", bodyOf(loans()), http.StatusOK, ""))
 	if !reflect.DeepEqual(got.Definition, loans()) || got.Subjects.Armed != 4 || got.ReadToBlock != 9 || got.LagBlocks != 1 || got.Trouble != "" {
 		t.Errorf("got %+v", got)
 	}
 	busy.Store(true)
-	r.expect("POST /v1/watches/add", bodyOf(loans()), http.StatusGatewayTimeout, client.CodeOutcomeUnknown)
+	r.expect("POST /v1/watches/add?position=0", bodyOf(loans()), http.StatusGatewayTimeout, client.CodeOutcomeUnknown)
 }
 
 func TestABadWatchIsRefusedBeforeAnyShardHearsOfIt(t *testing.T) {
@@ -155,7 +155,7 @@ func TestABadWatchIsRefusedBeforeAnyShardHearsOfIt(t *testing.T) {
 			t.Errorf("got %v, want %q", err, cause)
 		}
 	}
-	watchRig(t, 7, unheard).expect("POST /v1/watches/add", bodyOf(loans()), http.StatusUnprocessableEntity, client.CodeNeedsUpgrade)
+	watchRig(t, 7, unheard).expect("POST /v1/watches/add?position=0", bodyOf(loans()), http.StatusUnprocessableEntity, client.CodeNeedsUpgrade)
 }
 
 func TestARemovalIsDoneOnceNoShardHasTheWatch(t *testing.T) {
@@ -166,8 +166,8 @@ func TestARemovalIsDoneOnceNoShardHasTheWatch(t *testing.T) {
 		}
 		return &wire.Reply{Problem: wire.NotFound}
 	})
-	r.expect("POST /v1/watches/remove", `{"name":"loans"}`, http.StatusOK, "")
-	r.expect("POST /v1/watches/remove", `{"name":"loans"}`, http.StatusNotFound, client.CodeNotFound)
+	r.expect("POST /v1/watches/remove?position=0", `{"name":"loans"}`, http.StatusOK, "")
+	r.expect("POST /v1/watches/remove?position=0", `{"name":"loans"}`, http.StatusNotFound, client.CodeNotFound)
 }
 
 func TestPagesOfSubjectsMissNoneThoughAShardsPageIsShort(t *testing.T) {
@@ -238,6 +238,7 @@ func TestEachShardIsGivenItsPartOfAPosition(t *testing.T) {
 	})
 	r.expect("POST /v1/watches/add?position=5.6", bodyOf(loans()), http.StatusOK, "")
 	r.expect("POST /v1/watches/add?position=5.", bodyOf(loans()), http.StatusGatewayTimeout, client.CodeOutcomeUnknown)
+	r.expect("POST /v1/watches/remove", `{"name":"loans"}`, http.StatusBadRequest, client.CodeMissingField) // Bug 764.
 	r.expect("POST /v1/watches/add?position=5", bodyOf(loans()), http.StatusBadRequest, client.CodeInvalidField)
 	if _, err := r.client().AddWatch(t.Context(), loans()); !errors.Is(err, client.ErrConflict) { // It reads 0.0.
 		t.Errorf("got %v", err)
@@ -247,7 +248,7 @@ func TestEachShardIsGivenItsPartOfAPosition(t *testing.T) {
 func TestNoWatchIsSaidToBeGoneWhileAShardIsDown(t *testing.T) {
 	r := watchRig(t, 8, func(int, *wire.Request) *wire.Reply { return &wire.Reply{Problem: wire.NotFound} })
 	r.stopShard[1]()
-	r.expect("POST /v1/watches/remove", `{"name":"loans"}`, http.StatusServiceUnavailable, client.CodeUnavailable)
+	r.expect("POST /v1/watches/remove?position=0", `{"name":"loans"}`, http.StatusServiceUnavailable, client.CodeUnavailable)
 	r.expect("GET /v1/watches/loans", "", http.StatusServiceUnavailable, client.CodeUnavailable)
 	if list := as[client.WatchList](t, r.expect("GET /v1/watches", "", http.StatusOK, "")); !slices.Equal(list.Silent, []int{1}) {
 		t.Errorf("got %+v", list)

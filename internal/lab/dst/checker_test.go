@@ -48,7 +48,9 @@ type checker struct {
 	turns map[string][]*record
 	// suspensions are those that the log has set and not lifted.
 	suspensions []*order.Suspension
-	hindrances  hindrances
+	// suspenders are the tokens of the requests that it has granted, each of which is used for one request and its copies.
+	suspenders []string
+	hindrances hindrances
 	pasts
 	carriages
 }

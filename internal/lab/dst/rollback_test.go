@@ -125,7 +125,7 @@ func (k *checker) rewind(m *moment) {
 	maps.DeleteFunc(k.slotOf, func(_ string, slot order.Slot) bool { return then.slots[slot] == nil })
 	k.log, k.commits, k.open, k.events = slices.Clip(then.log), slices.Clip(then.commits), then.open, then.events
 	k.byID, k.slots, k.turns, k.lanes = then.byID, then.slots, then.turns, then.lanes
-	k.rollbacks, k.generation, k.suspensions = k.rollbacks+1, math.MaxUint64, then.suspensions
+	k.rollbacks, k.generation, k.suspensions, k.suspenders = k.rollbacks+1, math.MaxUint64, then.suspensions, then.suspenders
 	for _, r := range k.records {
 		was := m.records[r]
 		r.versions, r.saved, r.ruledAt, r.eventsFrom = slices.Clip(was.versions), slices.Clip(was.saved), was.ruledAt, was.eventsFrom

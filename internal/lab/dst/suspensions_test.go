@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 )
 
 // No order gets a try between the entries that set and lift a suspension which covers it. Lifting cancels only orders that were due.
+// No copy of a request that was granted sets a suspension again.
 
 // lifter is the token of the operator who lifts suspensions.
 const lifter = "lifter"
@@ -20,7 +22,9 @@ const lifter = "lifter"
 func (k *checker) auditSuspensions(op *ledger.Op, out *ledger.Outcome) {
 	switch {
 	case op.Suspend != nil && out.Refusal == nil:
-		k.suspensions = append(slices.Clip(k.suspensions), op.Suspend)
+		stands := slices.ContainsFunc(k.suspensions, func(s *order.Suspension) bool { return s.Name == op.Suspend.Name })
+		require(stands || !slices.Contains(k.suspenders, op.By), "a delayed copy sets the suspension %s again", op.Suspend.Name)
+		k.suspensions, k.suspenders = append(slices.Clip(k.suspensions), op.Suspend), append(slices.Clip(k.suspenders), op.By)
 	case op.Lift != nil && out.Refusal == nil:
 		k.suspensions = slices.DeleteFunc(slices.Clone(k.suspensions), func(s *order.Suspension) bool { return s.Name == op.Lift.Name })
 	case op.Journal != nil:
@@ -50,9 +54,24 @@ func (k *checker) auditLifted(r *record, old *order.Order) {
 	}
 }
 
-func (w *world) suspend(s order.Suspension) {
-	w.ask(wire.Request{Suspend: &s}, func(*wire.Reply) bool { return true })
-	w.await("the suspension", func() bool { return len(w.checker.suspensions) > 0 })
+// suspend returns its request, which names no position unless s does.
+func (w *world) suspend(s order.Suspension) wire.Request {
+	request := wire.Request{Suspend: &s, By: fmt.Sprint("suspender at ", w.now)}
+	w.ask(request, func(*wire.Reply) bool { return true })
+	w.await("the suspension", func() bool { return len(w.checker.suspensions) > 0 && w.clients.unanswered == 0 })
+	return request
+}
+
+// suspendAt tries as a client does. A copy of each try arrives late, and nobody waits for its answer.
+func (w *world) suspendAt(s order.Suspension, position uint64) {
+	s.At = &position
+	request := wire.Request{Suspend: &s, By: fmt.Sprint("suspender of ", s.Name, " at ", w.now, position)}
+	w.try(request, func(reply *wire.Reply) {
+		if reply.Problem == wire.Gone {
+			w.suspendAt(s, reply.Cursor)
+		}
+	})
+	w.after(w.upTo(8*time.Second), func() { w.try(request, func(*wire.Reply) {}) })
 }
 
 // liftAll tries once to lift each of the shard's suspensions.
@@ -66,8 +85,7 @@ func (w *world) liftAll(cancel bool) {
 
 var suspensionFaults = []fault{
 	{"suspension", 3, func(w *world) {
-		s := &order.Suspension{Name: pick(w, "a", "b"), ChainID: pick(w, w.chains...).ID, Prefix: pick(w, "", "", "{p1}", "{kestrel-watch")}
-		w.try(wire.Request{Suspend: s}, func(*wire.Reply) {})
+		w.suspendAt(order.Suspension{Name: pick(w, "a", "b"), ChainID: pick(w, w.chains...).ID, Prefix: pick(w, "", "", "{p1}", "{kestrel-watch")}, 0)
 	}},
 	{"lifted suspension", 2, func(w *world) { w.liftAll(w.chance(0.5)) }},
 }
@@ -152,6 +170,40 @@ func TestTheRuleOfSuspensionsCatchesAPlantedViolation(t *testing.T) {
 		w.confirms(w.submitPlain(w.chains[0], 1)...)
 	})
 	if !strings.Contains(failure, "is signed under the suspension") {
+		t.Errorf("got %q", failure)
+	}
+}
+
+func (w *world) suspendLateAt(position *uint64, c *modelChain) {
+	request := w.suspend(order.Suspension{Name: "all", ChainID: c.ID, At: position})
+	w.liftAll(false)
+	w.await("the lift", func() bool { return len(w.checker.suspensions) == 0 })
+	w.replaceLeaderAfter(0)
+	w.confirms(w.submitPlain(c, 1)...)
+	w.try(request, func(*wire.Reply) {})
+	w.run(time.Second)
+}
+
+// Bug 750.
+func TestADelayedRequestToSuspendUndoesNoLiftAndAFreshOneIsGranted(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.suspendLateAt(new(uint64), c)
+		w.confirms(w.submitPlain(c, 1)...)
+		w.suspendAt(order.Suspension{Name: "all", ChainID: c.ID}, 0)
+		w.await("the new suspension", func() bool { return len(w.checker.suspensions) > 0 })
+		w.liftAll(false)
+		w.run(10 * time.Second)
+	})
+}
+
+func TestTheRuleOfDelayedSuspensionsCatchesOneWithoutAPosition(t *testing.T) {
+	w := tracedWorld(*firstSeed)
+	failure := w.play(func() {
+		w.addChain(publicPool, blockTime, 1, true)
+		w.found()
+		w.suspendLateAt(nil, w.chains[0])
+	})
+	if !strings.Contains(failure, "a delayed copy sets") {
 		t.Errorf("got %q", failure)
 	}
 }

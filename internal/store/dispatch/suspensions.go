@@ -21,7 +21,11 @@ func (l *Leader) changeSuspension(s *session, r *wire.Request) {
 		if tooEarly {
 			out.Refusal = ledger.ErrSuspensionTooEarly
 		}
-		l.replyToChange(s, r, out.Refusal, errors.Is(out.Refusal, ledger.ErrNoSuspension))
+		if errors.Is(out.Refusal, ledger.ErrLiftedSince) {
+			s.reply(r, &wire.Reply{Problem: wire.Gone, Cursor: l.ledger.LiftedIn()})
+		} else {
+			l.replyToChange(s, r, out.Refusal, errors.Is(out.Refusal, ledger.ErrNoSuspension))
+		}
 	})
 }
 

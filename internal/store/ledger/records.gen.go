@@ -2045,8 +2045,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 21
+	o = append(o, 0xdc, 0x0, 0x15)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -2141,6 +2141,7 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.ShrunkDays[za0006].Carriers)
 		o = msgp.AppendInt(o, z.ShrunkDays[za0006].Count)
 	}
+	o = msgp.AppendUint64(o, z.LiftedIn)
 	return
 }
 
@@ -2435,6 +2436,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LiftedIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LiftedIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2473,6 +2482,7 @@ func (z *meta) Msgsize() (s int) {
 	for za0006 := range z.ShrunkDays {
 		s += 1 + z.ShrunkDays[za0006].Dawn.Msgsize() + msgp.BoolSize + msgp.IntSize
 	}
+	s += msgp.Uint64Size
 	return
 }
 

@@ -56,6 +56,8 @@ type meta struct {
 	LastShrunk order.ID
 	// ShrunkDays says what the archive must hold, from version 8.
 	ShrunkDays []ShrunkDay
+	// LiftedIn is the entry of the last request to lift a suspension, from version 8.
+	LiftedIn uint64
 }
 
 // ShrunkDay counts the orders, or the carriers, that ended on one day and are shrunk.

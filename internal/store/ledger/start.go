@@ -74,7 +74,8 @@ func (ln *lane) weighUse(nonce order.Nonce) {
 }
 
 func (l *Ledger) acceptNonce(ln *lane, nonce order.Nonce) {
-	if l.version >= acceptsNoncesFrom && !ln.Started && nonce != 0 {
+	isLate := nonce < ln.Start.Accepted && ln.Start.Accepted == ln.Start.Used
+	if l.version >= acceptsNoncesFrom && !ln.Started && nonce != 0 && !isLate {
 		ln.Start.Accepted = nonce
 	}
 }

@@ -153,3 +153,14 @@ func TestARecoveryStartsAUsedKeyAndAsksAboutItBeforeItEnds(t *testing.T) {
 func (r *rig) newLane(id order.LaneID) *order.Lane {
 	return r.Lanes()[slices.IndexFunc(r.Lanes(), func(ln *order.Lane) bool { return ln.ID == id })]
 }
+
+// Bug 766.
+func TestADelayedAcceptanceDoesNotUndoALaterOne(t *testing.T) {
+	r := newRig(t, ledger.Format, true)
+	r.startChain(2, 3)
+	r.readNewLanes(5)
+	r.accept(newA, 5)
+	r.accept(newA, 3)
+	r.readNewLanes(5)
+	r.startedAt(newA, 5)
+}

@@ -20,6 +20,8 @@ var (
 	errSuspensionReplaced = errors.New("that suspension was set after this request was made, and stays")
 	errBeingCancelled     = errors.New("that suspension has been lifted already, and its orders are being cancelled")
 	errManySuspensions    = errors.New("the shard has as many suspensions as it may")
+	// ErrLiftedSince is for a request whose position is not the shard's.
+	ErrLiftedSince = errors.New("a suspension has been lifted since the position of this request")
 	// ErrSuspensionTooEarly is for a leader, which proposes none before their version.
 	ErrSuspensionTooEarly = errors.New("suspensions need version 8, which `kestrel upgrade` raises the cluster to")
 )
@@ -65,9 +67,11 @@ func (l *Ledger) suspend(asked *order.Suspension) error {
 		return errSuspensionExists
 	case len(l.meta.Suspensions) >= maxSuspensions:
 		return errManySuspensions
+	case asked.At != nil && *asked.At != l.meta.LiftedIn:
+		return ErrLiftedSince
 	}
 	s := *asked
-	s.Set, s.SetIn, s.LiftedBy = order.Change{By: l.by, At: l.now}, l.meta.Applied, ""
+	s.Set, s.SetIn, s.LiftedBy, s.At = order.Change{By: l.by, At: l.now}, l.meta.Applied, "", nil
 	s.Since = s.SetIn
 	for _, other := range l.meta.Suspensions {
 		if other.ChainID == s.ChainID {
@@ -78,7 +82,15 @@ func (l *Ledger) suspend(asked *order.Suspension) error {
 	return nil
 }
 
+// LiftedIn returns the position at which a suspension can be set.
+func (l *Ledger) LiftedIn() uint64 { return l.meta.LiftedIn }
+
+// lift moves the position even if it finds nothing, since the request that sets the suspension may yet come.
 func (l *Ledger) lift(lift *wire.Lift) error {
+	if l.version >= order.SuspensionsFrom {
+		l.meta.LiftedIn = l.meta.Applied
+		l.sumAlso("", l.meta.LiftedIn)
+	}
 	at := l.findSuspension(lift.Name)
 	if at < 0 {
 		return ErrNoSuspension

@@ -151,3 +151,22 @@ func TestADelayedLiftLeavesALaterSuspensionOfItsName(t *testing.T) {
 		r.operate(ledger.Op{Lift: lift}, "stays")
 	})
 }
+
+// Bug 750.
+func TestADelayedRequestDoesNotUndoALift(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		asked := order.Suspension{Name: "halt", ChainID: 1, At: new(r.LiftedIn())}
+		lift := r.suspend(asked)
+		r.suspend(asked)
+		r.operate(ledger.Op{Lift: lift}, "")
+		r.operate(ledger.Op{Suspend: &asked}, "lifted since")
+
+		asked.At = new(r.LiftedIn())
+		r.operate(ledger.Op{Lift: &wire.Lift{Name: "halt"}}, "no suspension") // Only other shards have it so far.
+		if r.operate(ledger.Op{Suspend: &asked}, "lifted since"); len(r.Suspensions()) > 0 {
+			r.Error("it is suspended again")
+		}
+		asked.At = new(r.LiftedIn())
+		r.suspend(asked)
+	})
+}

@@ -189,10 +189,13 @@ func (l *Ledger) changeWatch(change *wire.WatchChange) error {
 	w, to := l.Watch(change.Name), change.To
 	isSame := w != nil && (to == nil && w.Removing || to != nil && to.Equal(w.Watch))
 	switch {
-	case isSame && (isLate || !change.Replaces || w.Dropped == 0): // Otherwise it asks for the logs to be read again.
+	case isLate && isSame:
 		return nil
 	case isLate:
 		return errWatchesMoved
+	case isSame && (!change.Replaces || w.Dropped == 0): // Otherwise it asks for the logs to be read again.
+		l.passWatchesAt() // It may take back a change that has yet to come.
+		return nil
 	case w == nil:
 		w = &Watch{watchRecord: watchRecord{Watch: to, Next: to.FromBlock}}
 		l.watches.byName.Set(to.Name, w)

@@ -355,6 +355,10 @@ func TestADelayedCopyOfAChangeUndoesNoLaterOne(t *testing.T) {
 		r.change(add, "changed since")
 		r.define(stops())
 		r.change(remove, "changed since")
+
+		remove.At = new(r.WatchesAt())
+		r.change(wire.WatchChange{Name: "stops", To: stops(), At: remove.At}, "") // Bug 765: the operator wants it to stay after all.
+		r.change(remove, "changed since")
 	})
 }
 

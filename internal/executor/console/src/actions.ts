@@ -1,5 +1,5 @@
 // An admin's changes. A button only asks: the change is made by the dialog's own button, on what the dialog has read and shown.
-import type { Chain, Lane, Suspension, SuspensionList } from "./api.ts";
+import { ApiError, type Chain, type Lane, type Suspension, type SuspensionList } from "./api.ts";
 import { byId, type Child, code, facts, h, show } from "./dom.ts";
 import { clock, count, plural } from "./format.ts";
 import { change, messageOf, read } from "./session.ts";
@@ -38,6 +38,16 @@ const text = (name: string, placeholder: string, more = {}) =>
 const choice = (attributes: Record<string, string>, words: string) =>
   h("label", { class: "choice" }, h("input", attributes), words);
 
+/** It names a position, so that a request which is delayed undoes no lift. */
+async function suspendAt(position: string, input: object): Promise<unknown> {
+  try {
+    return await change("POST", `suspensions/add?position=${encodeURIComponent(position)}`, input);
+  } catch (error) {
+    if (error instanceof ApiError && error.position) return suspendAt(error.position, input);
+    throw error;
+  }
+}
+
 function askSuspension(chainIds: string): Question {
   const chains = ["", ...chainIds.split(",")].map((id) => h("option", {}, id));
   return {
@@ -52,7 +62,7 @@ function askSuspension(chainIds: string): Question {
       choice({ type: "checkbox", name: "ahead" }, "Ahead: set it even if it matches no order yet"),
     ],
     confirm: (field) =>
-      change("POST", "suspensions/add", {
+      suspendAt("0", {
         name: field("name").trim(),
         chainId: Number(field("chain")),
         contract: field("contract").trim() || undefined,

@@ -12,6 +12,8 @@ export class ApiError extends Error {
   constructor(
     readonly status: number,
     message: string,
+    /** The position to send instead, if the request's has passed. */
+    readonly position?: string,
   ) {
     super(message);
   }
@@ -39,6 +41,6 @@ export async function send<T>(method: string, url: string, token: string, input?
     const doubt = input ? " The change may or may not have been made, so make it again." : "";
     throw new ApiError(0, `This executor's API is unreachable.${doubt} Any other executor serves the same page.`);
   }
-  if (!response.ok) throw new ApiError(response.status, body.detail ?? `HTTP ${response.status}`);
+  if (!response.ok) throw new ApiError(response.status, body.detail ?? `HTTP ${response.status}`, body.position);
   return body;
 }

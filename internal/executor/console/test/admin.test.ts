@@ -48,6 +48,8 @@ test("a chain and a lane are paused and resumed, but not over a later change", a
 
 test("a suspension is set, counted and lifted, and its prefix stays text", async (t) => {
   const prefix = "<img src=x>";
+  const [earlier] = await kestrel.suspend({ name: "held", chainId: 9003 }); // Its lift moves the position.
+  await kestrel.lift(earlier ?? assert.fail(), "release");
   const page = await open(t);
   await press(page, "Suspend orders");
   await page.getByLabel("Name").fill("held");
