@@ -203,11 +203,12 @@ func deadHolder(n *node) *dev {
 	d := startFunded(n, n.url, "--confirmations", "1")
 	keys := d.submit(d.trades("trade", 300)...)
 	signer := d.reach(client.Sent, keys[0]).Signer
-	for _, lane := range d.lanes() {
-		if lane.Signer == signer {
-			d.kill(lane.Holder)
-		}
-	}
+	var holder string
+	eventually(n.t, "its lane has a holder", func() bool {
+		holder = must.Get(d.api.Lane(d.ctx(), d.chainID(), signer)).Holder
+		return holder != ""
+	})
+	d.kill(holder)
 	n.keepMining()
 	d.reach(client.Confirmed, keys...)
 	return d

@@ -248,7 +248,8 @@ func TestWithTwoEndpointsRequiredNoCallIsSignedOnOne(t *testing.T) {
 	during := c.submit(c.trade("during"))
 	c.awaitEndpointWarning("degraded")
 	c.awaitEndpointWarning("endpoints_too_few")
-	if o := c.order("during"); len(o.Attempts) > 0 || o.LastCheck == nil {
+	c.awaitOrder("during", "has been checked", func(o *client.Order) bool { return o.LastCheck != nil || len(o.Attempts) > 0 })
+	if o := c.order("during"); len(o.Attempts) > 0 {
 		t.Fatalf("it does not wait: %+v", o)
 	}
 	must.Do(t, c.control().Heal(c.ctx()))

@@ -24,6 +24,14 @@ func startOn(t *testing.T, edit func(*simchain.Config)) *cluster {
 
 func (c *cluster) followed() *client.Chain { return must.Get(c.api.Chain(c.ctx(), simulatedID)) }
 
+// follower waits until each shard has one, which it lacks while a lease moves, and returns a shard's.
+func (c *cluster) follower(shard, shards int) string {
+	c.t.Helper()
+	var followers []string
+	eventually(c.t, "each shard has a follower", func() bool { followers = c.followed().Followers; return len(followers) == shards })
+	return followers[shard]
+}
+
 // awaitFinal waits until so many blocks past the head are final.
 func (c *cluster) awaitFinal(blocks uint64) {
 	c.t.Helper()

@@ -83,6 +83,7 @@ func TestTriesThatAreOpenAtAnUpgradeEndTruly(t *testing.T) {
 			u.roll(thisVersion, u.Names(devnet.RoleStore, devnet.RoleSigner)...)
 			u.roll(thisVersion, executors[1:]...)
 			stop()
+			u.reach(client.Included, u.keys...) // A backlog would take the lanes, which are soon stuck.
 
 			u.setMode(client.Draining)
 			open, cancelled := u.submit(u.trades("open", 8)...), u.trade("cancelled")

@@ -240,7 +240,7 @@ func watchOnAnvil(t *testing.T, guarded bool) {
 	must.Get(b.api.AddWatch(b.ctx(), definition))
 	for round := range *watchRounds {
 		m.pass(10)
-		follower := must.Get(b.api.Chain(b.ctx(), b.chainID())).Followers[round%2]
+		follower := b.follower(round%2, 2)
 		must.Do(t, b.Pause(follower))
 		m.pass(12)
 		must.Do(t, b.Resume(follower))

@@ -121,7 +121,7 @@ func TestAWatchTradesEachOpenStopOnce(t *testing.T) {
 			w.shows(restored, "2400")
 			w.setFaults(false)
 
-			must.Do(t, w.Kill(w.followed().Followers[0]))
+			must.Do(t, w.Kill(w.follower(0, layout.Shards)))
 			want := map[uint64][]uint64{old: {2300}, revived: {2300}, restored: {2300}}
 			for range 10 {
 				want[w.place()] = []uint64{2300}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 )
@@ -121,7 +122,7 @@ func TestWebhooksBringEveryEventInOrderWhileNodesAreKilled(t *testing.T) {
 	})
 	for round, name := range append(c.Names("executor"), "", "") {
 		if name == "" {
-			name = must.Get(c.api.Status(c.ctx())).Shards[round%2].Leader
+			name = devnettest.FullStatus(c.ctx(), t, c.api).Shards[round%2].Leader
 		}
 		keys := c.submit(c.trades(fmt.Sprint("round-", round), 100)...)
 		c.reach(client.Sent, keys[0])

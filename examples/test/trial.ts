@@ -48,7 +48,7 @@ export async function killNodes(dev: Devnet, signal: AbortSignal): Promise<strin
       const status = await until("every node to be back", async () => {
         const now = await dev.status();
         const nodes = now && [...now.shards.flatMap((shard) => shard.stores), ...now.executors, ...now.signers];
-        return nodes?.every((node) => node.healthy) ? now : undefined;
+        return now?.shards[0]?.leader && nodes?.every((node) => node.healthy) ? now : undefined;
       });
       const peers = dev.nodes.filter((node) => node.role === role);
       const name = role === "store" ? status.shards[0]?.leader : peers[round % peers.length]?.name;

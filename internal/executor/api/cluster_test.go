@@ -197,7 +197,7 @@ func (c *live) eventsAcrossFailovers(ctx context.Context, t *testing.T) {
 		for i, key := range keys {
 			switch i {
 			case 50:
-				errs = append(errs, c.Kill(must.Get(c.api.Status(ctx)).Shards[0].Leader))
+				errs = append(errs, c.Kill(devnettest.FullStatus(ctx, t, c.api).Shards[0].Leader))
 			case 100:
 				errs = append(errs, c.Kill(c.Names(devnet.RoleExecutor)[:2]...))
 			}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/node/config"
 	"github.com/kestrel-perps/kestrel/internal/node/pki"
@@ -122,7 +123,7 @@ func TestOneCertificateIsRevokedUnderLoad(t *testing.T) {
 	refused(t, "is revoked", o.binary, "executor", "--config", copied.Config(), "--name", pool)
 
 	// A leader's certificate: the others elect one of themselves, and it returns with its new one.
-	leader := must.Get(o.api.Status(patient(t))).Shards[0].Leader
+	leader := devnettest.FullStatus(patient(t), t, o.api).Shards[0].Leader
 	o.run("cert", "revoke", leader)
 	eventually(t, "the revoked store is down", func() bool {
 		return slices.ContainsFunc(must.Get(o.api.Status(patient(t))).Troubles, func(w client.Warning) bool { return w.Kind == "store_down" && w.Node == leader })

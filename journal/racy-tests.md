@@ -1,0 +1,33 @@
+# Tests that failed by timing
+
+**The problem.** About one run of CI in three failed on some test that passed the next time. Each failure was another test's.
+
+No test was dropped, shortened, given more time or retried. Every change to a test is listed here, for a second reader.
+
+## Seen to fail
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire` | The test's. A leader that reads the new file first warns, is [outvoted](bug-271-false-warnings.md) by the nodes that have yet to, and warns again when one has. The test read its stop in between. | It waits for the stop's `last_check`, and still fails at once if the stop leaves `waiting`. |
+| Any that stops a cluster and resumes it | A stopped cluster gave up its block of ports, and a new one took it with a chance of 1 in 512. Two dozen tests resume one in each run. | None to a test. A stopped cluster's block is kept for it: see below. |
+
+### Ports
+
+| Option | Verdict |
+|---|---|
+| Each test holds the ports while its cluster is stopped | No: one did, and the next test would forget. It cannot cover the start of a `kestrel dev` either. |
+| A file of recent blocks | No: processes with different `TMPDIR`s would not share it. |
+| Resume on new ports | No: clients keep their URLs. |
+| Leave a closed connection on the block's first port | Chosen. The system remembers it for a minute. A new cluster tries the port without `SO_REUSEADDR`, and so passes the block over. One that resumes listens as usual. |
+
+A cluster that is killed leaves no such mark.
+
+## Found by reading
+
+| Test | Race | Change |
+|---|---|---|
+| The scenario `deadHolder` | A lane has no holder while its lease moves. The test would then have killed process 0, which is its own group. | It waits for a holder. |
+| `TestAWatchTradesEachOpenStopOnce`, `TestWatchesOnAnvil` | So a shard has no follower. | They wait for one. |
+| `TestWebhooksBringEveryEventInOrderWhileNodesAreKilled`, `TestOneCertificateIsRevokedUnderLoad`, `TestOnARealCluster`, the examples' `killNodes` | A status names no leader during an election. | They wait for one. |
+| `TestWithTwoEndpointsRequiredNoCallIsSignedOnOne` | It demanded the order's `last_check` as soon as the status warned. | It waits for that or a signature, and then demands no signature. |
+| `TestTriesThatAreOpenAtAnUpgradeEndTruly` | It drops every send, and needs nine orders signed. The load's backlog could take the lanes first, and a stuck lane takes no more. | The load's orders are mined first. |
