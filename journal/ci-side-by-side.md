@@ -38,4 +38,12 @@ These are single runs, on a machine that had other work.
 No test's limit was changed. The real-time tests are back near their old numbers: six instrumented clusters, eight plain ones, eight scenarios and two TypeScript files at once, and the plain step overlaps nothing. The steps that take every core still run together, which passed each time that the code was sound.
 This layout has not been timed whole. By its parts it should take about 25 minutes.
 
+## A second that every exit slept
+
+CI then took 27 minutes, of which 860 s were the instrumented clusters of `./test`, and 858 s the steps that take turns beside them.
+
+An instrumented process sleeps for a second before it exits: `kestrel --version` took 1.2 s, and 0.2 s with `atexit_sleep_ms=0`. A cluster's test waits for one such exit to found its stores, four to stop its roles in turn, and one for each command.
+Without the sleep, 58 tests took a median of 4.8 s less each, in one run of each on a busy machine. The detector loses only races that would begin after a process has called exit.
+The plain tests of `cmd/kestrel`, `devnet` and `bench` now follow those clusters, and not the TypeScript tests. No more clusters run at once than before.
+
 **Left to try.** The processors were 70 to 85% busy, with up to 30% in the kernel, and dozens of threads waited for the disk. Find whether it is the shared disk's syncs that starve the clusters, and give each group of tests cores of its own.
