@@ -262,3 +262,8 @@ With gas limits, as version 7 had, it signed about 78 for 90, and orders waited 
 Version 7 passed that judge, but without the watch, the blocked stops and the suspensions. **Whether their calls or a poorer learning of quotas make the difference was not traced.** The machine was busy, though the soaks had four cores of their own until CI began beside the last two.
 
 **The last run found [bug 750](bug-750-a-suspension-comes-back.md),** which held all the orders that its examples name. Its three gaps were the new guards' own deployments, whose sender's first nonce is in the genesis. The judge now leaves that sender out when it reads the chain.
+
+## A question for a borrowed machine
+
+Version 8 has never had a soak at 3,000 orders a second, which takes nine cores and 25 GB for 35 minutes. Our own machine has neither to spare. Does it keep every promise at that size, from 713c57ee?
+And do `H1` and `H2` still hold with more than 10 million keys? One borrowed machine answers both.
