@@ -25,6 +25,8 @@ const (
 	deadline = 38 * time.Second
 	// releaseUnfiredFor is that time in the last release's manual, for a stop whose trigger is false again. It holds until the upgrade ends.
 	releaseUnfiredFor = 5 * time.Second
+	// failsFor is how long a signed stop's check must fail before that is the reason for its no-op: 5 s, and the two that any failure takes.
+	failsFor = 7 * time.Second
 
 	// clockSlack is how far the stores' agreed time may be from the true one.
 	clockSlack = 20 * time.Millisecond
@@ -522,8 +524,15 @@ func (c *court) lapsed(o *Order, from, to int64) bool {
 	return o.isGated() && slices.ContainsFunc(c.gateLows, overlaps) || o.Kind == blocked && slices.ContainsFunc(c.waveHighs, overlaps)
 }
 
+// justLapsed reports whether an order's check failed on the head at a time, and had passed on one within failsFor.
+func (c *court) justLapsed(o *Order, at int64) bool {
+	passes := func(b *block) bool { return (!o.isGated() || !b.gateLow) && !o.isRefused(b.fired, b.gateLow) }
+	heads := c.canonical[max(c.firstAfter(at-int64(failsFor))-1, 0):c.firstAfter(at)]
+	return len(heads) > 0 && !passes(heads[len(heads)-1]) && slices.ContainsFunc(heads, passes)
+}
+
 // keptBack reports whether a call's own checks kept it from being sent again for as long as it may block its lane. That takes
-// a trigger that no longer counts as fired, or a failed check that an unmined earlier call of its tag might explain.
+// a trigger that no longer counts as fired, a stop's check that has only just failed, or a failed check that an unmined earlier call of its tag might explain.
 func (c *court) keptBack(o *Order, t *tx) bool {
 	signed, replaced := c.signed[t.slot], c.noops[t.slot]
 	checked := c.blocks[c.Journal[t.hash].CheckedBlock]
@@ -534,6 +543,9 @@ func (c *court) keptBack(o *Order, t *tx) bool {
 	}
 	if !c.blocked(t) {
 		return false
+	}
+	if (o.isStop() || o.Kind == blocked) && c.justLapsed(o, replaced) {
+		return true
 	}
 	failedCheck := c.lapsed(o, signed, replaced) || o.Kind == pulled && c.outlivedPrice(t)
 	for pair := o.N / 2 % traders; 2*pair+1 < len(c.stories) && failedCheck; pair += traders {
