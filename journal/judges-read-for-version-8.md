@@ -152,3 +152,19 @@ A reader who wrote none of these changes, a model, read each against the manual.
 With the two tightened judges, 500 plain seeds, 250 guarded, 62 with watches and 240 with paced ends pass.
 
 The judge of `unread` takes the follower's word that a block's triggers were read. So it would excuse a follower that reads nothing for no reason, which the scenarios of late stops must catch.
+
+## The tightened judges, and the tests that failed by timing
+
+An independent tester, a model, read these. One was looser in a corner, and is mended.
+
+| Change | Verdict |
+|---|---|
+| The stories' `unread` (a7ead8c1) | Stricter. The old condition stands, with two bounds added, and each has its planted violation. |
+| The time for paced ends (a7ead8c1) | Stricter up to 5,000 no-ops, and **looser beyond:** each earned more time, without end, so a fence that never stopped could outrun the limit. The old allowance is now its cap. 40 seeds pass. |
+| A lost revert's planted cases (a7ead8c1) | They change no rule. |
+| A forbidden stop's `last_check` (c66118bc) | It must still come, and the stop must be `waiting` at every look. It need no longer come with the first warning, which [the leader may take back](bug-271-false-warnings.md). |
+| Waits for a leader, a follower or a holder (ab495cf0) | As strict. Each only finds the node to kill, pause or revoke, and fails if there is never one. |
+| The order on one endpoint (ab495cf0) | As strict. It still needs a check and no signature, and looks for the signature later. |
+| The load is mined before tries are left open for an upgrade (ab495cf0) | The same nine open tries, and the same assertions. No order of the load is now unmined at the raise, which the test never required. |
+| A stopped cluster's ports (abaeee1b) | It changes no assertion. |
+| No sleep as an instrumented process exits (7fbdd01e) | The same tests run. A race that shows only in the second after `main` has returned is no longer seen. |

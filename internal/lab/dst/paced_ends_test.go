@@ -12,6 +12,9 @@ import (
 
 // No world has enough orders to leave a final block half ended, as the end of a long stall does. So these end one order at a time.
 
+// mostFenced is how many no-ops a world's fences can have. A fence that never stops earns no more time.
+const mostFenced = 5000
+
 // timeToEndFences returns what that pace costs the fences' no-ops that had not ended by a time.
 func (w *world) timeToEndFences(since order.Time) (total time.Duration) {
 	if w.ending.Each == 0 {
@@ -24,7 +27,7 @@ func (w *world) timeToEndFences(since order.Time) (total time.Duration) {
 			}
 		}
 	}
-	return total
+	return min(total, mostFenced*w.ending.Each)
 }
 
 func (w *world) openLedger(saved ledger.Disk) *ledger.Ledger {
