@@ -9,6 +9,7 @@ No test was dropped, shortened, given more time or retried. Every change to a te
 | Test | Cause | Change |
 |---|---|---|
 | `TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire` | The test's. A leader that reads the new file first warns, is [outvoted](bug-271-false-warnings.md) by the nodes that have yet to, and warns again when one has. The test read its stop in between. | It waits for the stop's `last_check`, and still fails at once if the stop leaves `waiting`. |
+| `deploy/alerts.test.ts` | The product's. A scrape made a chain's series of stops' waits, while another goroutine of that scrape read them. So a leader's first scrape could lack them. | None to that test. The store reads them after it has made them. Their unit test now registers them itself. |
 | Any that stops a cluster and resumes it | A stopped cluster gave up its block of ports, and a new one took it with a chance of 1 in 512. Two dozen tests resume one in each run. | None to a test. A stopped cluster's block is kept for it: see below. |
 
 ### Ports

@@ -62,7 +62,7 @@ type metrics struct {
 
 func newMetrics(s *store, registry prometheus.Registerer) *metrics {
 	m := &metrics{
-		store: s, stops: newStopMetrics(registry),
+		store: s, stops: newStopMetrics(),
 		ended: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "kestrel_orders_ended_total", Help: "Orders that ended while this node led.",
 		}, []string{"state", "reason"}),
@@ -104,6 +104,7 @@ func (m *metrics) count(changes []ledger.Change) {
 func (*metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m *metrics) Collect(out chan<- prometheus.Metric) {
+	defer m.stops.Collect(out) // A registry collects side by side, so on their own they could miss the series that this expects.
 	s := m.store
 	if s.locked.Load() { // The process's other metrics then show why.
 		return

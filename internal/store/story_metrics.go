@@ -16,8 +16,8 @@ type stopMetrics struct {
 	causes *prometheus.CounterVec
 }
 
-func newStopMetrics(registry prometheus.Registerer) stopMetrics {
-	m := stopMetrics{
+func newStopMetrics() stopMetrics {
+	return stopMetrics{
 		wait: prometheus.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "kestrel_stop_wait_seconds", Help: "From a stop's firing to the block in which it succeeded, less any time for which its trigger was false again, and plus any for which it had gone unread just before.",
 			Buckets: []float64{0.25, 0.5, 1, 1.5, 2, 3, 4, 6, 8, 10, 12, 15, 20, 30, 45, 60, 90, 120, 300, 900, 3600},
@@ -26,8 +26,13 @@ func newStopMetrics(registry prometheus.Registerer) stopMetrics {
 			Name: "kestrel_stop_waited_seconds_total", Help: "That time, by what the stops waited for.",
 		}, []string{"chain", "cause"}),
 	}
-	registry.MustRegister(m.wait, m.causes)
-	return m
+}
+
+func (stopMetrics) Describe(chan<- *prometheus.Desc) {}
+
+func (m stopMetrics) Collect(out chan<- prometheus.Metric) {
+	m.wait.Collect(out)
+	m.causes.Collect(out)
 }
 
 // expect gives a chain its series. One that appeared with the first cascade would hide that from rate().

@@ -17,8 +17,9 @@ func TestTheWaitOfAStopCountsAnOutageBeforeItFired(t *testing.T) {
 		Spec: &order.Spec{ChainID: 1, Trigger: &order.Condition{}}, State: order.Included, Inclusion: &order.Inclusion{Outcome: order.CallSucceeded},
 		Story: &order.Story{Waits: waits.Pack(), Fired: &order.Firing{Unread: 12_000}},
 	}
-	registry := prometheus.NewRegistry()
-	newStopMetrics(registry).count([]ledger.Change{{Old: &order.Order{}, New: mined}})
+	registry, stops := prometheus.NewRegistry(), newStopMetrics()
+	registry.MustRegister(stops)
+	stops.count([]ledger.Change{{Old: &order.Order{}, New: mined}})
 	families, err := registry.Gather()
 	if err != nil || len(families) != 2 {
 		t.Fatalf("%d families, and %v", len(families), err)
