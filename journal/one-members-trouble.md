@@ -32,7 +32,7 @@ While the price was back above the stops, a quarter of the lanes checked queued 
 
 It saved less than I expected, since a carrier is filled from one market, and so reads few prices. It may cost time: a stop that rests needs the follower to fire it again, while one that stayed queued is checked on the very block of the fall. It gains most where checks are scarce. In a scripted case with one key, a stop whose trigger still held stood behind 1,500 whose triggers did not. It confirmed after 3 simulations, and before after 316.
 
-The verdict does not carry the value, so the rule goes by the failed stop's threshold. Nothing is inferred from a view that reverts, from fetched bytes, or behind a member that ran. Plain stops have no books, and are still checked one by one.
+The verdict does not carry the value, so the rule goes by the failed stop's threshold. Nothing is inferred from a view that reverts, from fetched bytes, or behind a member that ran. Plain stops were still checked one by one, until [bug 770](bug-770-where-a-quota-went.md).
 
 | Not chosen | Why |
 |---|---|

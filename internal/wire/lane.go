@@ -104,7 +104,7 @@ type Verdict struct {
 	InCompany bool
 	// Displaced means that it passed behind a member that was then left out, and is to be checked again at once.
 	Displaced bool
-	// Unread, unless zero, is the condition that the guard could not read, counting Spec.Conditions from 1.
+	// Unread, unless zero, is the condition that the guard could not read, or a plain trigger that reverts, counting Spec.Conditions from 1.
 	Unread int
 	// Fresh repeats the item's TestsAge.
 	Fresh bool

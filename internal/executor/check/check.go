@@ -316,7 +316,9 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	}
 	for i, at := range conditions {
 		if verdict := c.condition(i, answer(at)); verdict.Failure.Reason != order.Undecided {
-			verdict.TriggerFalse = i == len(c.spec.Preconditions)
+			if verdict.TriggerFalse = i == len(c.spec.Preconditions); verdict.TriggerFalse && answer(at).Status == chain.Reverted {
+				verdict.Unread = 1 // The trigger is the first of Spec.Conditions.
+			}
 			if answer(at).Agreed {
 				verdict.Support = wire.Confirmed
 			}

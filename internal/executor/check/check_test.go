@@ -67,6 +67,9 @@ func TestOnlyAFailedTriggerIsMarkedFalse(t *testing.T) {
 	if !c.Result([]chain.Answer{holds, fails}).TriggerFalse || c.Result([]chain.Answer{fails, holds}).TriggerFalse {
 		t.Fatal("the trigger and the precondition are not told apart")
 	}
+	if c.Result([]chain.Answer{holds, fails}).Unread != 1 || c.Result([]chain.Answer{holds, word(6)}).Unread != 0 {
+		t.Fatal("a trigger that reverts is not told from one that is read")
+	}
 }
 
 func TestAFailureOnALaterBlockHoldsAnOrderAndOnlyAWholePassCountsThere(t *testing.T) {

@@ -39,7 +39,7 @@ func bookOf(spec *order.Spec) bookID {
 	return id
 }
 
-// book holds the guarded tickets that have one bookID.
+// book holds the guarded tickets that have one bookID, and the plain stops, which a rebound sends back together.
 type book struct {
 	id bookID
 	// tickets are in the order in which they came. So many of them are gone.
@@ -66,7 +66,7 @@ func (k *carrying) join(id bookID, t *Ticket) *book {
 
 func (t *Ticket) joinBook() {
 	k := &t.chain.carrying
-	if t.book = k.join(bookOf(t.order.Spec), t); t.book.joined {
+	if t.book = k.join(bookOf(t.order.Spec), t); t.book.joined || !t.guarded() {
 		return
 	}
 	if market := k.traits.marketOf(t.order); market != t.book.id {
@@ -133,7 +133,7 @@ func (s *Scheduler) bringFellows(f *filling, t *Ticket) {
 			continue
 		}
 		seen++
-		if u.state == ready && u.due <= t.due+c.profile.BlockTime && u.tag.borrowed < maxBorrowed {
+		if u.state == ready && u.guarded() && u.due <= t.due+c.profile.BlockTime && u.tag.borrowed < maxBorrowed {
 			f.borrowing = true
 			s.offer(f, u, true)
 			f.borrowing = false

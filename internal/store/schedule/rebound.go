@@ -37,7 +37,7 @@ func (s *Scheduler) restAlong(verdicts []wire.Verdict, r *rulings) {
 	nearest := map[*book]*order.Condition{}
 	for i := range verdicts {
 		t := s.tickets[verdicts[i].Order]
-		if t == nil || !t.showsRebound(&verdicts[i]) {
+		if t == nil || !t.showsRebound(&verdicts[i]) || !t.guarded() && s.ledger.Version() < 8 { // Older lanes do not say that a plain stop's view reverted.
 			continue
 		}
 		t.chain.failing.rebound = rebound{verdicts[i].Block, s.now.Monotonic}
@@ -84,7 +84,7 @@ func implies(c, other *order.Condition) bool {
 	}
 }
 
-// showsRebound reports whether a member's verdict is a reading of its trigger that holds for other stops too.
+// showsRebound reports whether a verdict is a reading of its trigger that holds for other stops too.
 // A view that reverts is no reading, and fetched bytes differ between checks.
 func (t *Ticket) showsRebound(verdict *wire.Verdict) bool {
 	isReading := verdict.TriggerFalse && verdict.Revision == t.order.Spec.Revision && verdict.Support == wire.Confirmed && verdict.Unread == 0

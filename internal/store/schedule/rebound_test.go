@@ -13,9 +13,14 @@ import (
 )
 
 func TestAFalseTriggerSendsBackOnlyTheStopsThatItDisproves(t *testing.T) {
+	t.Run("guarded", func(t *testing.T) { sendsBackOnlyWhatItDisproves(t, guarded) })
+	t.Run("plain", func(t *testing.T) { sendsBackOnlyWhatItDisproves(t, order.Spec{GasLimit: orderGas}) }) // Bug 770.
+}
+
+func sendsBackOnlyWhatItDisproves(t *testing.T, kind order.Spec) {
 	price := order.Probe{To: common.Address{1}, Data: []byte{1}}
 	stop := func(edit func(*order.Condition)) order.Spec {
-		spec := guarded
+		spec := kind
 		spec.Trigger = &order.Condition{Probe: price, Op: order.Lte, Value: *uint256.NewInt(100)}
 		edit(spec.Trigger)
 		return spec
@@ -38,6 +43,7 @@ func TestAFalseTriggerSendsBackOnlyTheStopsThatItDisproves(t *testing.T) {
 		"an older block":      {other: same, verdict: func(v *wire.Verdict) { v.Block = 0 }},
 	} {
 		r := newGuardedRig(1)
+		r.version = 8
 		checked := r.submit(stop(same))
 		r.HandOut(r.queue, r.clock)
 		other := r.submit(stop(c.other))

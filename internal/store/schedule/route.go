@@ -32,7 +32,7 @@ func (t *Ticket) guarded() bool { return t.guard != common.Address{} }
 func (t *Ticket) reroute() {
 	t.countReady(-1)
 	t.guard = t.chain.guardFor(t.order.Spec)
-	if t.guarded() && t.book == nil {
+	if t.book == nil && (t.guarded() || t.order.Spec.Trigger != nil) {
 		t.joinBook()
 	}
 	t.batched = t.guarded() && t.chain.Policy.Batches(t.order.Spec.Call)

@@ -18,7 +18,7 @@ type Ticket struct {
 	state state
 	// timesheet is read with each change of that.
 	timesheet timesheet
-	// guard, unless zero, is the one through which it goes. book is set once it has had one.
+	// guard, unless zero, is the one through which it goes. book is set once it has had one, and for any stop.
 	guard common.Address
 	book  *book
 	// size is its spec's, taken while that is in the processor's cache.
