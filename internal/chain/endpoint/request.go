@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -121,7 +122,20 @@ type Try struct {
 	sample, early bool
 	// timed means that its endpoint's silence has been counted for as long as somebody waited for it.
 	timed bool
+	// deferred is how long it has been kept back, as work that can wait.
+	deferred time.Duration
 }
+
+// Defer notes that a try is about to wait for the budget of its kind of work. A sweep does so at every endpoint while checks take
+// the quotas, which says nothing of any. Following that cannot be paid for does show an endpoint to be of no use.
+func (t *Try) Defer(kind quota.Kind, wait time.Duration) {
+	if kind == quota.Sweep {
+		t.deferred += wait
+	}
+}
+
+// timedFrom returns since when its endpoint is taken to have had it.
+func (t *Try) timedFrom() time.Time { return t.began.Add(t.deferred) }
 
 func (s *Set) newRequest(subject Subject, need need, tally func(time.Time) progress, now time.Time) Request {
 	return Request{set: s, subject: subject, need: need, units: 1, whole: true, tally: tally, began: now}
@@ -220,8 +234,8 @@ func (r *Request) wakeAt(at, now time.Time) {
 
 // due returns when a try becomes late. The first answer shows how much more work than usual the question is.
 func (r *Request) due(t *Try) time.Time {
-	work := max(r.led.ended.Sub(r.led.began)-r.led.usual(r.subject), 0)
-	return t.began.Add(t.usual(r.subject) + work + grace)
+	work := max(r.led.ended.Sub(r.led.timedFrom())-r.led.usual(r.subject), 0)
+	return t.timedFrom().Add(t.usual(r.subject) + work + grace)
 }
 
 func (r *Request) noteOverdue(need need, now time.Time) (found bool) {
@@ -530,12 +544,12 @@ func (r *Request) learn(t *Try) {
 		r.led = t
 		return
 	}
-	t.records[r.subject].times.add(t.began, t.ended)
+	t.records[r.subject].times.add(t.timedFrom(), t.ended)
 	if !t.Leads || r.led != nil || t.wrong() {
 		return
 	}
 	r.led = t
-	r.set.hedges[r.subject].Took(t.ended.Sub(t.began), r.units)
+	r.set.hedges[r.subject].Took(t.ended.Sub(t.timedFrom()), r.units)
 	for _, slower := range r.tries {
 		if slower.running && slower.Leads && slower.began.Before(t.began) {
 			slower.overtaken = true

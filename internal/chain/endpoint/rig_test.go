@@ -10,6 +10,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -44,6 +45,8 @@ type node struct {
 	hangs bool
 	// stalls is how many of its next reads take 650 ms.
 	stalls int
+	// sweepsWait is how long each read waits for the budget of sweeps.
+	sweepsWait time.Duration
 	// mispushes means that the heads that it pushes have wrong hashes.
 	mispushes bool
 	// declines means that it refuses every read, though it passes its exams.
@@ -202,6 +205,8 @@ func (r *rig) step(p *Part) (done bool) {
 		if n.stalls > 0 {
 			n.stalls, n.trip = n.stalls-1, 650*ms
 		}
+		try.Defer(quota.Sweep, n.sweepsWait)
+		n.trip += n.sweepsWait
 		r.call(try.Endpoint, func(result Result, head uint64) {
 			if result == Answered && (head < p.block.Number || p.block.Hash[9] != 0) {
 				result = Lacks

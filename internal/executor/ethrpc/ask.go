@@ -39,6 +39,9 @@ type asking struct {
 // askingKey is that of a try's asking in its context.
 type askingKey struct{}
 
+// tryKey is that of the try itself.
+type tryKey struct{}
+
 // mayRepeat reports whether calls that met a rate limit go again, after so many requests in a row of which nothing got through.
 // What has got through is wasted if a read is given up halfway, and so is whatever is read for nobody.
 func mayRepeat(ctx context.Context, fruitless int) bool {
@@ -123,7 +126,8 @@ func (a *asking) finish(ctx context.Context, now time.Time) error {
 }
 
 func (a *asking) start(ctx context.Context, try *endpoint.Try) {
-	ctx, cancel := context.WithCancel(context.WithValue(context.WithoutCancel(ctx), askingKey{}, a))
+	ctx = context.WithValue(context.WithValue(context.WithoutCancel(ctx), askingKey{}, a), tryKey{}, try)
+	ctx, cancel := context.WithCancel(ctx)
 	e, attempt := a.remoteOf(try.Endpoint), a.prepare(try)
 	a.cancels = append(a.cancels, cancel)
 	if try.Hedges {

@@ -95,7 +95,14 @@ func (e *remote) weigh(methods []string) (units float64) {
 func (c *Client) spend(ctx context.Context, e *remote, methods []string) error {
 	for kind := quota.KindOf(ctx); ; {
 		var wait time.Duration
-		c.locked(func(now time.Time) { wait = e.Budget.Spend(kind, e.weigh(methods), now) })
+		c.locked(func(now time.Time) {
+			if wait = e.Budget.Spend(kind, e.weigh(methods), now); wait == 0 {
+				return
+			}
+			if try, is := ctx.Value(tryKey{}).(*endpoint.Try); is {
+				try.Defer(kind, wait)
+			}
+		})
 		if wait == 0 {
 			return nil
 		}

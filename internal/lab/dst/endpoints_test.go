@@ -146,7 +146,7 @@ func (r *rpcClient) poll(l *rpcLink) {
 		r.set.Polled(l.Endpoint, poll, header, result, r.clock(), r.clock().Add(r.skew))
 		r.announce()
 	}
-	r.metered(l, quota.Heads, 1, nil, func() { polled(endpoint.Limited) }, func() {
+	r.metered(l, quota.Heads, 1, nil, nil, func() { polled(endpoint.Limited) }, func() {
 		r.call(l.node, chain.SilenceLimit, hangs, func() { header = l.node.header() }, func(answered bool) { polled(resultOf(answered)) })
 	})
 	r.announce()
@@ -230,7 +230,7 @@ func (r *rpcClient) try(request *endpoint.Request, try *endpoint.Try, kind quota
 		step()
 	}
 	slow := l.node.receiptsTake != 0 && kind == quota.Follow && r.calls >= receiptsCalls
-	r.metered(l, kind, r.calls, over, func() { end(func() endpoint.Result { return endpoint.Limited }) }, func() {
+	r.metered(l, kind, r.calls, try, over, func() { end(func() endpoint.Result { return endpoint.Limited }) }, func() {
 		var enter func() endpoint.Result
 		r.call(l.node, requestTimeout, r.w.rates.hungRead, func() { enter = serve(l.node) }, func(answered bool) {
 			if !answered {

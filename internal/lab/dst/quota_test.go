@@ -48,8 +48,8 @@ func (r *rpcClient) uses() []wire.Use {
 	return r.set.Uses(r.clock())
 }
 
-// metered charges some calls, and repeats those that the quota refuses, as ethrpc does. It ends in limited or in through.
-func (r *rpcClient) metered(l *rpcLink, kind quota.Kind, calls int, unwanted *bool, limited, through func()) {
+// metered charges some calls, and repeats those that the quota refuses, as ethrpc does. It ends in limited or in through. try may be nil.
+func (r *rpcClient) metered(l *rpcLink, kind quota.Kind, calls int, try *endpoint.Try, unwanted *bool, limited, through func()) {
 	const mostFruitless = 8
 	if l.node.quota == nil {
 		through()
@@ -66,7 +66,9 @@ func (r *rpcClient) metered(l *rpcLink, kind quota.Kind, calls int, unwanted *bo
 		}
 		count := min(calls, max(l.Budget.MostCalls(kind), receiptsCalls))
 		if wait == 0 && !repeat {
-			wait = l.Budget.Spend(kind, weight*float64(count), r.clock())
+			if wait = l.Budget.Spend(kind, weight*float64(count), r.clock()); try != nil {
+				try.Defer(kind, wait)
+			}
 		}
 		if wait > 0 {
 			r.after(wait, next)

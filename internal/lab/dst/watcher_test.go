@@ -64,7 +64,7 @@ func (x *watcher) serve(ask *watch.Ask) {
 		x.core.Take(ask, result, x.monotonic())
 		x.step()
 	}
-	x.metered(l, ask.Kind(), 1, nil, func() { take(watch.Result{Err: errRationed}) }, func() {
+	x.metered(l, ask.Kind(), 1, nil, nil, func() { take(watch.Result{Err: errRationed}) }, func() {
 		began := x.w.now
 		x.call(l.node, ask.Timeout, x.w.rates.hungRead, func() { result = x.w.venue.serve(l.node, ask) }, func(answered bool) {
 			switch {
