@@ -56,7 +56,7 @@ These leave out a run's first six seconds and its last, and had 1,600 to 2,000 o
 | A fifth, and an endpoint of up to 250 ms is among a check's two | Stated | 9.1 | 12.3 | 54 | 78% |
 | That, and an executor that waits saves up a whole check's credit | Stated | 7.4 | 12.6 | 55 | 80% |
 
-Larger batches save up to 0.7 calls and gain no rate. They make the farthest endpoint too slow to be chosen, and larger lumps are refused more often. I had guessed that an executor wastes the third endpoint's credit while it repays the other two. Letting it save up changed nothing.
+Larger batches save up to 0.7 calls and gain no rate. They make the farthest endpoint too slow to be chosen, and larger lumps are refused more often. I had guessed that an executor wastes the third endpoint's credit while it repays the other two. Letting it save up changed nothing here, but [did later](bug-770-where-a-quota-went.md), beside other changes.
 
 The heads stay. [Every cheaper question](cost-of-a-check.md#heights) has signed orders on a false condition.
 

@@ -10,7 +10,7 @@ type Use struct {
 	ChainID uint64
 	// Place is the endpoint's index in the chain's rpc.
 	Place int
-	// Configured is the units a second that the executor's file gives, and Learnt the limit that it was last told of. Either may be zero.
+	// Configured is the units a second that the executor's file gives, and Learnt the limit that it was last told to resume from. Either may be zero.
 	Configured, Learnt float64
 	// CallWeight is the units of one eth_call.
 	CallWeight float64
@@ -39,6 +39,8 @@ type Share struct {
 	Rates [WorkKinds]float64
 	// SignedWait is as in Use, for any executor.
 	SignedWait bool
+	// Resume is the learnt limit from which another leader is to go on. Limit itself may be cut for a moment, or far up on a probe. It is zero before version 8.
+	Resume float64
 }
 
 // QuotaView is the whole cluster's use of an endpoint. Its fields are those of Use and Share.

@@ -15910,8 +15910,8 @@ func (z *Second) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendFloat64(o, z.Limit)
@@ -15921,6 +15921,7 @@ func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendFloat64(o, z.Rates[za0001])
 	}
 	o = msgp.AppendBool(o, z.SignedWait)
+	o = msgp.AppendFloat64(o, z.Resume)
 	return
 }
 
@@ -15993,6 +15994,14 @@ func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Resume, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Resume")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16007,7 +16016,7 @@ func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Share) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.BoolSize + msgp.Float64Size
 	return
 }
 

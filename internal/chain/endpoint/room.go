@@ -176,7 +176,8 @@ func (s *Set) MostBlocks(behind uint64) int {
 
 // Reserve keeps some of the CheckRoom for a check that begins, and for its sends.
 func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Time) {
-	in := intake{at: now, full: count > s.room(quota.Check, 0, now)/4*3}
+	// A few orders that are tied to a lane, or wait for a source, go by themselves in any backlog.
+	in := intake{at: now, full: count > s.room(quota.Check, 0, now)/4*3 || !urgent && s.intakes[signer].full && s.isShort(now)}
 	if in.full && urgent {
 		in.full, in.fullUrgent = false, s.intakes[signer].fullUrgent+1
 	}

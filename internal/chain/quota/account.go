@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -72,7 +73,7 @@ func (a *Account) Use(now time.Time) wire.Use {
 	a.save(now)
 	use := wire.Use{Configured: a.Plan.PerSecond, CallWeight: a.Plan.callWeight(), Through: a.through, Refused: a.refused}
 	if a.share.Learnt {
-		use.Learnt = a.share.Limit
+		use.Learnt = cmp.Or(a.share.Resume, a.share.Limit)
 	}
 	for kind := range Kinds {
 		use.Held[kind] = a.Short(kind, now) && (kind != Urgent || a.urgent)
@@ -136,11 +137,16 @@ func (a *Account) gathering() float64 {
 // overdraft lets what one check has passed be sent at once. If it waited, it would need another check.
 func (a *Account) overdraft() float64 { return a.rate(Send)/2 + a.share.Limit/10 }
 
-// save adds the credit that has come due. A kind saves a second's worth at most, as providers do.
+// save adds the credit that has come due. A kind saves a second's worth at most, as providers do. Checks that wait save one burst more,
+// since a third endpoint's credit would otherwise be lost while the two that took the last check are repaid.
 func (a *Account) save(now time.Time) {
 	elapsed := max(now.Sub(a.creditAt).Seconds(), 0)
 	for kind := range Kinds {
-		a.credit[kind] = min(a.credit[kind]+elapsed*a.rate(kind), a.rate(kind))
+		most := a.rate(kind)
+		if kind == Check && now.Sub(a.heldAt[Check]) < heldLasts {
+			most += a.burst()
+		}
+		a.credit[kind] = min(a.credit[kind]+elapsed*a.rate(kind), most)
 	}
 	a.creditAt = now
 }
@@ -265,8 +271,10 @@ func (a *Account) BurstCalls() float64 {
 	if !a.Limited() {
 		return math.Inf(1)
 	}
-	return a.share.Limit / 8 / a.Plan.callWeight()
+	return a.burst() / a.Plan.callWeight()
 }
+
+func (a *Account) burst() float64 { return a.share.Limit / 8 }
 
 // Room returns how many orders a kind has the credit to check. It is none until so many gatherings have been saved.
 func (a *Account) Room(kind Kind, orderCalls, gatherings float64, now time.Time) int {
@@ -276,6 +284,8 @@ func (a *Account) Room(kind Kind, orderCalls, gatherings float64, now time.Time)
 	credit, cost := a.Credit(kind, now), orderCalls*a.Plan.callWeight()
 	if kind == Send {
 		cost += a.sendWeight()
+	} else {
+		credit = min(credit, a.rate(kind)) // What is saved beyond that is for the next check.
 	}
 	if credit < gatherings*a.gathering() {
 		return 0

@@ -73,6 +73,8 @@ type estimate struct {
 	// found is the flow with which the last episode began, and foundAt is when that did. best is the highest since there was no limit.
 	found, best float64
 	foundAt     time.Time
+	// inherited means that found is another leader's word. One of version 7 passes on its budget, which may have grown a hundredfold.
+	inherited bool
 	// rise is by how much found is above the one before, if that was alike.
 	rise float64
 	// usual is the units a second that have lately got through with no refusal.
@@ -121,6 +123,14 @@ func (e *estimate) grown(now time.Time) float64 {
 		return 0
 	}
 	return headroom * e.found * math.Exp(0.1*age+0.3*age*age*age) * max(e.lapse.boost, 1)
+}
+
+// beginAtFound gives a limit the age at which it has just grown to what was found.
+func (e *estimate) beginAtFound(now time.Time) { e.foundAt = now.Add(-e.growth() / 2) }
+
+// resume returns the limit from which another leader is to go on: what was found, or what has got through since.
+func (e *estimate) resume(now time.Time) float64 {
+	return min(headroom*max(e.found, e.usual), e.grown(now))
 }
 
 func (e *estimate) growth() time.Duration {
@@ -173,7 +183,7 @@ func (e *estimate) begin(next phase, now time.Time) {
 }
 
 func (e *estimate) measured(least float64, now time.Time) (next phase) {
-	share, known := e.tally.refusedShare(), e.grown(now) > 0
+	share, known := e.tally.refusedShare(), e.grown(now) > 0 && (!e.inherited || e.found <= fallen*max(e.flow, e.usual))
 	outgrown := e.grown(now) > e.found && e.usual >= headroom*e.found
 	if outgrown && e.flow == 0 {
 		e.flow = e.usual // Easing has ended the refusals before they showed a rate.
@@ -189,8 +199,10 @@ func (e *estimate) measured(least float64, now time.Time) (next phase) {
 	foundAgain := known && max(e.flow/e.found, e.found/e.flow) <= alike
 	e.onTrial, e.afterCalm = !e.afterCalm || !foundAgain && e.flow <= alike*e.usual, false
 	if e.rise = 0; foundAgain {
+		e.flow = max(e.flow, headroom*min(e.found, e.usual)) // Executors back off while it is measured, so it can be far too low.
 		e.rise = max(e.flow-e.found, 0)
 	}
+	e.inherited = false
 	e.found, e.best, e.foundAt, e.episode = e.flow, max(e.best, e.flow), now, episode{refusedAt: now}
 	return easing
 }

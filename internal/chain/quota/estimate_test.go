@@ -21,3 +21,14 @@ func TestALimitHoldsWhileMostCallsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// Bug 770.
+func TestOneLowMeasurementLowersALimitThatWasKeptToByATenthAtMost(t *testing.T) {
+	for flow, want := range map[float64]float64{7000: 9000, 4000: 4000} { // The second is a fall.
+		now := time.Unix(1e9, 0)
+		e := estimate{found: 10_000, best: 10_000, usual: 10_000, foundAt: now, afterCalm: true, flow: flow, tally: tally{through: flow, refused: flow}}
+		if e.measured(1, now); e.found != want {
+			t.Errorf("after a flow of %.0f it is %.0f", flow, e.found)
+		}
+	}
+}

@@ -58,7 +58,8 @@ func (e *estimate) review(round tally, held demand, lasted time.Duration, now ti
 		isProved := afterCalm && l.boost > 1
 		e.foundAt, e.onTrial, l.boost = now, e.onTrial && !isProved, 0
 	case l.boost == 1 && l.bound && held.orders && !held.urgent:
-		e.foundAt, l.boost = now.Add(-e.growth()/2), 0 // At that age it has just grown to what was found.
+		l.boost = 0
+		e.beginAtFound(now)
 	case l.hasCome() && held.any:
 		l.raise(round.through, e.grown(now)*roundPeriod.Seconds())
 	case l.hasCome():

@@ -51,7 +51,9 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 	joins := i < 0
 	if joins {
 		if p.roundAt.IsZero() { // A new leader goes on from the last one's limit.
-			p.estimate, p.roundAt = estimate{found: use.Learnt / headroom, best: use.Learnt / headroom, foundAt: now, lapse: lapse{neededAt: now}}, now
+			found := use.Learnt / headroom
+			p.estimate, p.roundAt = estimate{found: found, best: found, inherited: true, lapse: lapse{neededAt: now}}, now
+			p.estimate.beginAtFound(now)
 		}
 		i, p.members = len(p.members), append(p.members, &member{name: name, last: *use})
 	}
@@ -71,7 +73,10 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 		p.chooseLimit(now)
 		p.divide(now)
 	}
-	return wire.Share{ChainID: use.ChainID, Place: use.Place, Limit: p.limit, Learnt: p.learnt, Rates: m.rates, SignedWait: p.SignedWait(now)}
+	return wire.Share{
+		ChainID: use.ChainID, Place: use.Place, Limit: p.limit, Learnt: p.learnt, Rates: m.rates, SignedWait: p.SignedWait(now),
+		Resume: p.estimate.resume(now),
+	}
 }
 
 func (p *Pool) endRound(least float64, now time.Time) {

@@ -35,8 +35,8 @@ func TestOnlyOneEndpointIsProbedAtATime(t *testing.T) {
 		run()
 	}
 	for place, c := range clusters {
-		if c.pool.limit != 0 && c.pool.limit < 0.8*c.perSecond {
-			t.Errorf("endpoint %d has had no turn, and is kept to %.0f", place, c.pool.limit)
+		if limit := c.pool.estimate.grown(c.now); limit != 0 && limit < 0.8*c.perSecond { // Its turn may just have ended in refusals, and in a moment of easing.
+			t.Errorf("endpoint %d has had no turn, and is kept to %.0f", place, limit)
 		}
 	}
 }

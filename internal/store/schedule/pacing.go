@@ -73,6 +73,9 @@ func (p *pacing) Owe(slots int, now time.Duration) {
 	p.paidAt = min(max(p.paidAt, now)+time.Duration(slots)*p.orderTime, now+longestUnpaid)
 }
 
+// refund takes account of slots that a lane has given back unchecked.
+func (p *pacing) refund(slots int) { p.paidAt -= time.Duration(slots) * p.orderTime }
+
 // pacedUntil returns when the next batch may go.
 func (c *Chain) pacedUntil() (until time.Duration) {
 	if c.ready() < fullBatch {

@@ -49,3 +49,20 @@ func TestBatchesAreSpacedByTheQuotasButUrgentOrdersAreNot(t *testing.T) {
 		t.Errorf("with an urgent order, %d have gone", len(r.handed))
 	}
 }
+
+// Bug 770. An executor's lanes all offer its credit, and only the first to get a batch has it.
+func TestABatchThatComesBackUncheckedIsNotChargedToTheQuotas(t *testing.T) {
+	r := newRig(16)
+	for _, ln := range r.queue.lanes {
+		r.tell(ln, wire.Ready{OrderTime: 10 * time.Millisecond})
+	}
+	r.flood("flood", 1000, order.Spec{})
+	r.HandOut(r.queue, r.clock)
+	first := len(r.handed)
+	for _, work := range r.handed {
+		r.Ready(r.queue.lane(work.Lane.Signer), &wire.Ready{Batch: work.Batch, Health: wire.Healthy, OrderTime: 10 * time.Millisecond}, r.clock)
+	}
+	if r.HandOut(r.queue, r.clock); first == 0 || len(r.handed) != 2*first {
+		t.Errorf("%d batches came back, and %d went in their place", first, len(r.handed)-first)
+	}
+}

@@ -68,6 +68,9 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	fetchTickets(b.tickets)
 	for i, t := range b.tickets {
 		verdict := verdictOf[b.items[i].Order]
+		if t.state == inHand && !late && len(b.carriers) == 0 && (verdict == nil || verdict.Early) {
+			c.refund(1)
+		}
 		t.cameBack(b, verdict)
 		t.batch = nil
 		if t.slow+t.lateAlone > 0 && !late && (t.state == gone || verdict != nil) {
