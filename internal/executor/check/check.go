@@ -316,9 +316,7 @@ func (c *Check) result(answer func(at int) *chain.Answer) Result {
 	}
 	for i, at := range conditions {
 		if verdict := c.condition(i, answer(at)); verdict.Failure.Reason != order.Undecided {
-			if verdict.TriggerFalse = i == len(c.spec.Preconditions); verdict.TriggerFalse && answer(at).Status == chain.Reverted {
-				verdict.Unread = 1 // The trigger is the first of Spec.Conditions.
-			}
+			verdict.TriggerFalse = i == len(c.spec.Preconditions)
 			if answer(at).Agreed {
 				verdict.Support = wire.Confirmed
 			}
@@ -373,7 +371,11 @@ func (c *Check) condition(i int, answer *chain.Answer) Result {
 	word, lack := Word(&condition.Probe, answer)
 	switch {
 	case answer.Status == chain.Reverted && answer.Limit == 0:
-		return viewReverted(name(), answer.Detail).with(answer)
+		result := viewReverted(name(), answer.Detail).with(answer)
+		if i == len(c.spec.Preconditions) {
+			result.Unread = 1 // The trigger is the first of Spec.Conditions.
+		}
+		return result
 	case answer.Status != chain.Answered:
 		return Unfit(answer, "%s could not be read: %s", name(), answer.Detail).with(answer)
 	case lack != "":

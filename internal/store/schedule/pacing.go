@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A check must reach the journal within max_check_age. Two things keep it so. A window on the orders in
@@ -73,8 +74,12 @@ func (p *pacing) Owe(slots int, now time.Duration) {
 	p.paidAt = min(max(p.paidAt, now)+time.Duration(slots)*p.orderTime, now+longestUnpaid)
 }
 
-// refund takes account of slots that a lane has given back unchecked.
-func (p *pacing) refund(slots int) { p.paidAt -= time.Duration(slots) * p.orderTime }
+// refund takes account of a plain order, if its lane has given it back unchecked. verdict may be nil.
+func (p *pacing) refund(b *batch, t *Ticket, verdict *wire.Verdict) {
+	if t.state == inHand && len(b.carriers) == 0 && (verdict == nil || verdict.Early) {
+		p.paidAt -= p.orderTime
+	}
+}
 
 // pacedUntil returns when the next batch may go.
 func (c *Chain) pacedUntil() (until time.Duration) {

@@ -68,8 +68,8 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	fetchTickets(b.tickets)
 	for i, t := range b.tickets {
 		verdict := verdictOf[b.items[i].Order]
-		if t.state == inHand && !late && len(b.carriers) == 0 && (verdict == nil || verdict.Early) {
-			c.refund(1)
+		if !late {
+			c.refund(b, t, verdict)
 		}
 		t.cameBack(b, verdict)
 		t.batch = nil
