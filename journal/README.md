@@ -489,6 +489,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [732](bug-732-a-run-alone-that-fails.md) | A run alone that failed was taken as a measure |
 | [733](bug-733-a-limit-never-tried-alone.md) | A member's limit is never tried alone |
 | [734](bug-734-cheaper-and-dearer-at-once.md) | One member ahead spares work, and another adds some |
+| [817](bug-817-made-dearer-by-one-ahead.md) | A declared member that one ahead made dearer lost a try |
 | [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |
 | [746 to 748](bug-746-half-a-copy-founds-a-shard.md) | A store with half a copy brought its shard back empty, beside a sound backup |
 | [750, 764 to 766](bug-750-a-suspension-comes-back.md) | A suspension came back after its lift, and other delayed commands undid later ones |

@@ -9,7 +9,7 @@ It is off by default, since a false word gives an untrue `confirmed`, and nothin
 |---|---|---|
 | The head of a carrier | The whole trial | Its revert counts, and the leader learns the function's limit from it. By arithmetic that is 5% of a carrier's check. |
 | A declared member behind it | One run | |
-| One whose call or postcondition failed in that run | The whole trial, at the head | The limit may be the cause, even if nobody ran ahead. A false trigger or precondition cannot come from it, and counts as ever. |
+| One whose call or postcondition failed in that run | The whole trial, at the head, and after a revert only [once those ahead are mined](bug-817-made-dearer-by-one-ahead.md) | The limit may be the cause, even if nobody ran ahead. A false trigger or precondition cannot come from it, and counts as ever. |
 | One with a tight `max_fee` | The whole trial | Only that finds the least limit. |
 | An undeclared member of the same carrier | The whole trial | The run with all the gas ends at the last such member. |
 

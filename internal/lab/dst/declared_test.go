@@ -11,7 +11,8 @@ import (
 // declared follows guarded, and gives its entry reverts_without_gas.
 func declared(w *world) { w.policy.Allow[0].RevertsWithoutGas = true }
 
-// A guarded trade whose data ends in dearMark reverts unless it has its block's gasInHand. dearGas is more than the first limit.
+// Once the first position is open, a guarded trade whose data ends in dearMark reverts unless it has its block's gasInHand.
+// dearGas is more than the first limit.
 const dearMark, dearGas = "dear", 1_500_000
 
 func dear(spec *order.Spec) *order.Spec {
@@ -29,6 +30,7 @@ func TestDeclaredSeeds(t *testing.T) {
 func TestADeclaredStopThatNeedsMoreThanTheFirstLimitIsNeverBlamed(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.gasInHand = dearGas
+		w.confirms(w.submitPlain(c, 1)...)
 		doomed, stops := w.newOrder(c, 0), make([]*order.Spec, 10)
 		doomed.Call, doomed.Trigger = w.call(broken, 0, anyPrice), priceIs(order.Lt, 0)
 		w.submit(doomed)
@@ -59,5 +61,17 @@ func TestADeclaredMemberThatRunsOutOfGasOnChainLosesNoTry(t *testing.T) {
 		w.confirms(head, behind)
 		seats := w.seats(behind)
 		require(len(seats) == 2 && seats[0].place == 1 && seats[1].place == 0 && seats[1].Call.Gas >= dearGas, "it has had %d tries", len(seats))
+	}, guarded, declared)
+}
+
+// Bug 817.
+func TestADeclaredMemberThatOneAheadMakesDearerLosesNoTry(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		c.gasInHand = dearGas
+		w.run(2 * time.Second)
+		head, behind := w.newOrder(c, 0), dear(w.newOrder(c, 0))
+		w.submit(head, behind)
+		w.confirms(head, behind)
+		require(len(w.seats(behind)) == 1, "it has had %d tries", len(w.seats(behind)))
 	}, guarded, declared)
 }

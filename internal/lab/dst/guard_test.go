@@ -373,7 +373,7 @@ func (c *carriage) call(call *carried.Call, static bool) (result int64, ok bool)
 		needs = workGas
 	}
 	made := order.Call{To: call.To, Data: call.Data}
-	starved := call.Gas < needs || call.Gas < c.gasInHand && bytes.HasSuffix(call.Data, []byte(dearMark))
+	starved := call.Gas < needs || call.Gas < c.gasInHand && c.market.positions[0] != 0 && bytes.HasSuffix(call.Data, []byte(dearMark))
 	if (!trades || !static) && !starved && !bytes.HasSuffix(call.Data, []byte(spoiltMark)) {
 		result, ok = c.market.execute(made, 0, c.inBlock)
 		ok = ok && c.market.takes(made, c.inBlock)

@@ -340,6 +340,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + routeRetry})
 	case t.order.MinBlock > c.state.Cursor.Number:
 		s.sleep(t, nap{reason: wire.ForBlock, until: never, block: t.order.MinBlock})
+	case t.awaits.pending():
+		s.sleep(t, nap{reason: wire.ForBlock, until: s.now.Monotonic + c.profile.BlockTime, block: c.state.Cursor.Number + 1, keepsTurn: spec.Exclusive})
 	case !t.order.InTime(s.now.Interval()): // The ledger would refuse it, and the rest of its batch.
 		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + timeRetry})
 	case (c.backlog || c.market.full()) && t.deadline != 0 && t.deadline < s.now.Wall.Add(c.leastWait(s.now)+c.queueWait(t.priority(), *f.usage)): // It would only take another's place, and need a no-op.
