@@ -44,14 +44,20 @@ func indexedAttempts(o *order.Order) []order.Attempt {
 // unjournaledHashes visits the final transactions that made an order's call in one of its own slots, and are none of its attempts, such as a lost fee bump.
 func unjournaledHashes(o *order.Order) iter.Seq[common.Hash] {
 	return func(yield func(common.Hash) bool) {
+		if len(o.Tries) == 0 && !isUnjournaled(o.Inclusion, o.Attempts) { // Nearly every order, whose current try need not be built.
+			return
+		}
 		for try := range o.AllTries {
-			in, final := &try.Inclusion, o.Ended() || !o.HasSlot() || try.Slot != o.Slot()
-			journaled := slices.ContainsFunc(try.Attempts, func(a order.Attempt) bool { return a.Hash == in.Hash })
-			if try.SignedIn >= sumsTriesFrom && try.Seat == nil && final && in.Ours() && !journaled && !yield(in.Hash) {
+			final := o.Ended() || !o.HasSlot() || try.Slot != o.Slot()
+			if try.SignedIn >= sumsTriesFrom && try.Seat == nil && final && isUnjournaled(&try.Inclusion, try.Attempts) && !yield(try.Inclusion.Hash) {
 				return
 			}
 		}
 	}
+}
+
+func isUnjournaled(in *order.Inclusion, attempts []order.Attempt) bool {
+	return in.Ours() && !slices.ContainsFunc(attempts, func(a order.Attempt) bool { return a.Hash == in.Hash })
 }
 
 // Unmined returns the sent order that has an attempt with a hash, or nil.
