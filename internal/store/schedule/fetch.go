@@ -28,10 +28,10 @@ func (l *line) fetchFront(most int) {
 func fetchTickets(tickets []*Ticket) {
 	sum := 0
 	for _, t := range tickets {
-		sum += int(t.state) + int(t.deadline) + int(t.nap.until) + len(t.seats) + len(t.reverts) + int(t.unfedAt)
+		sum += prefetch.Lines(t)
 	}
 	for _, t := range tickets {
-		sum += t.tag.tickets + int(t.tag.gas)
+		sum += prefetch.Lines(t.tag)
 	}
 	prefetch.Keep(sum)
 }
