@@ -125,11 +125,10 @@ func memberInclusion(whole *order.Inclusion, records []wire.MemberReceipt, place
 
 // refunded returns the value of a successful carrier that none of its calls and updates has kept, or nil. It takes any order.
 func (l *Ledger) refunded(carrier *order.Order, whole *order.Inclusion, receipt *wire.Receipt) *uint256.Int {
-	left := new(carrier.Spec.Call.Value)
-	if l.version < 7 || !carrier.IsCarrier() || left.IsZero() {
+	if l.version < 7 || !carrier.IsCarrier() || carrier.Spec.Call.Value.IsZero() {
 		return nil
 	}
-	members := l.members(carrier)
+	left, members := new(carrier.Spec.Call.Value), l.members(carrier)
 	for place, part := range splitInclusion(whole, receipt, billsOf(carrier, receipt), len(members)) {
 		left = order.Less(left, part.ValueSpent(termsIn(members[place], carrier.ID).Call.Value))
 		if part.UpdateFee != nil {

@@ -70,8 +70,9 @@ type Ledger struct {
 // chain is a chain's state with its lanes and remembered blocks.
 type chain struct {
 	order.Chain
-	// lanes is sorted by signer.
-	lanes []*lane
+	// lanes is sorted by signer. A search of it would miss the processor's cache at each step.
+	lanes    []*lane
+	bySigner map[common.Address]*lane
 	// blocks are consecutive. They end with the cursor, or with the block after it while that lacks parts.
 	// Those from unsavedFrom on are not in a checkpoint.
 	blocks      []block
@@ -100,16 +101,16 @@ func (l *lane) orderAt(nonce order.Nonce) order.ID {
 	return l.ids[nonce-l.Base]
 }
 
-func (c *chain) findLane(signer common.Address) (int, bool) {
-	return slices.BinarySearchFunc(c.lanes, signer, func(l *lane, s common.Address) int { return l.ID.Signer.Cmp(s) })
+// addLane takes one that the chain lacks.
+func (c *chain) addLane(ln *lane) {
+	at, _ := slices.BinarySearchFunc(c.lanes, ln.ID.Signer, func(l *lane, s common.Address) int { return l.ID.Signer.Cmp(s) })
+	if c.lanes = slices.Insert(c.lanes, at, ln); c.bySigner == nil {
+		c.bySigner = map[common.Address]*lane{}
+	}
+	c.bySigner[ln.ID.Signer] = ln
 }
 
-func (c *chain) lane(signer common.Address) *lane {
-	if i, ok := c.findLane(signer); ok {
-		return c.lanes[i]
-	}
-	return nil
-}
+func (c *chain) lane(signer common.Address) *lane { return c.bySigner[signer] }
 
 // chain returns a chain's state, which exists from its first mention.
 func (l *Ledger) chain(id uint64) *chain {

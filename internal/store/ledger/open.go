@@ -71,7 +71,7 @@ func (l *Ledger) loadLanes() (included []order.ID) {
 		mustDecode(value, &ln.laneRecord)
 		ln.pace = ln.SavedPace
 		c := l.chains[ln.ID.ChainID]
-		c.lanes = append(c.lanes, ln)
+		c.addLane(ln)
 		l.unsettled = l.unsettled || ln.Final < ln.SettleTo
 		ln.ids = make([]order.ID, ln.Next-ln.Base)
 		for key, id := range l.disk.Scan(slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Base}), slotKey(order.Slot{Lane: ln.ID, Nonce: ln.Next})) {

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -14,10 +12,11 @@ func (l *Ledger) addLanes(ids []order.LaneID, hasBackup bool) {
 			added = append(added, id.ChainID)
 		}
 		c := l.chain(id.ChainID)
-		if i, exists := c.findLane(id.Signer); !exists {
-			c.lanes = slices.Insert(c.lanes, i, &lane{laneRecord: laneRecord{Lane: order.Lane{ID: id, Mode: order.Active, Key: l.newLanesStanding(hasBackup)}}})
-			l.restrainNew(c, c.lanes[i])
-			l.drawSeries(c.lanes[i])
+		if c.lane(id.Signer) == nil {
+			ln := &lane{laneRecord: laneRecord{Lane: order.Lane{ID: id, Mode: order.Active, Key: l.newLanesStanding(hasBackup)}}}
+			c.addLane(ln)
+			l.restrainNew(c, ln)
+			l.drawSeries(ln)
 		}
 	}
 	l.extendRestart(added)
