@@ -7,39 +7,25 @@
 // Nothing here has any effect but on speed. Each function returns a sum of what it read, and is not inlined, so that the reads stay.
 package prefetch
 
-import (
-	"unsafe"
-
-	"github.com/kestrel-perps/kestrel/internal/order"
-)
+import "github.com/kestrel-perps/kestrel/internal/order"
 
 // Run is how many orders to fetch at once. More would push the first out again before they are used.
 const Run = 64
-
-const lineBytes = 64
-
-// Lines reads a byte in each cache line of a value, which may be nil. A list of fields would fall behind as the type grows.
-func Lines[T any](value *T) (sum int) {
-	if value == nil {
-		return 0
-	}
-	bytes := unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)) //nolint:gosec // It reads only the value's own bytes.
-	for i := 0; i < len(bytes); i += lineBytes {
-		sum += int(bytes[i])
-	}
-	return sum + int(bytes[len(bytes)-1])
-}
 
 // Orders reads a word in each cache line that a change of these orders reads.
 //
 //go:noinline
 func Orders(orders []*order.Order) (sum int) {
 	for _, o := range orders {
-		sum += Lines(o)
+		sum += int(o.ID) + int(o.MinBlock) + len(o.Attempts) + len(o.Successor) + len(o.Appended) + len(o.CancelledBy)
 	}
 	for _, o := range orders {
-		if sum += Lines(o.Spec) + Lines(o.Inclusion) + Lines(o.Story); o.HasSlot() {
-			sum += Lines(&o.Attempts[0])
+		sum += fields(o.Spec)
+		if o.HasSlot() {
+			sum += int(o.Attempts[0].Kind) + int(o.Attempts[0].Hash[31]) + int(o.Attempts[0].Checked.Number)
+		}
+		if in := o.Inclusion; in != nil {
+			sum += int(in.Block.Number) + int(in.GasUsed) + len(in.RevertData)
 		}
 	}
 	for _, o := range orders {
@@ -56,7 +42,7 @@ func Orders(orders []*order.Order) (sum int) {
 //go:noinline
 func Specs(specs []*order.Spec) (sum int) {
 	for _, spec := range specs {
-		sum += Lines(spec)
+		sum += fields(spec)
 	}
 	for _, spec := range specs {
 		sum += key(spec) + call(spec)
@@ -68,6 +54,10 @@ func Specs(specs []*order.Spec) (sum int) {
 //
 //go:noinline
 func Keep(int) {}
+
+func fields(spec *order.Spec) int {
+	return len(spec.Key) + len(spec.Call.Data) + len(spec.Preconditions) + int(spec.Revision) + len(spec.After)
+}
 
 func key(spec *order.Spec) int {
 	if spec.Key == "" {

@@ -28,10 +28,10 @@ func (l *line) fetchFront(most int) {
 func fetchTickets(tickets []*Ticket) {
 	sum := 0
 	for _, t := range tickets {
-		sum += prefetch.Lines(t)
+		sum += int(t.state) + int(t.deadline) + int(t.nap.until) + len(t.seats) + len(t.reverts) + int(t.unfedAt)
 	}
 	for _, t := range tickets {
-		sum += prefetch.Lines(t.tag)
+		sum += t.tag.tickets + int(t.tag.gas)
 	}
 	prefetch.Keep(sum)
 }
