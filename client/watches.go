@@ -177,7 +177,11 @@ func changeWatches[T any](ctx context.Context, c *Client, verb string, content a
 	if err != nil {
 		return nil, verdict(err, false)
 	}
-	return change[T](ctx, c, http.MethodPost, "/v1/watches/"+verb+"?position="+url.QueryEscape(list.Position), content)
+	return changeWatchesAt[T](ctx, c, verb, list.Position, content)
+}
+
+func changeWatchesAt[T any](ctx context.Context, c *Client, verb, position string, content any) (*T, error) {
+	return change[T](ctx, c, http.MethodPost, "/v1/watches/"+verb+"?position="+url.QueryEscape(position), content)
 }
 
 // AddWatch is safe to repeat. The error is ErrConflict if the name has another definition.
@@ -188,6 +192,12 @@ func (c *Client) AddWatch(ctx context.Context, definition WatchDefinition) (*Wat
 // ChangeWatch replaces a watch's definition, and is safe to repeat. Each run then waits for an answer under the new one.
 func (c *Client) ChangeWatch(ctx context.Context, definition WatchDefinition) (*Watch, error) {
 	return changeWatches[Watch](ctx, c, "change", definition)
+}
+
+// ChangeWatchAt is ChangeWatch for a definition that was made from the present one. position is a WatchList's, from before that was read.
+// The error is ErrConflict if a watch has changed since, so that nobody else's change is undone.
+func (c *Client) ChangeWatchAt(ctx context.Context, position string, definition WatchDefinition) (*Watch, error) {
+	return changeWatchesAt[Watch](ctx, c, "change", position, definition)
 }
 
 // RemoveWatch cancels a watch's runs, and forgets its subjects. A run that is signed may still be mined.

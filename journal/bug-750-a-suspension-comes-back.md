@@ -38,3 +38,12 @@ These were found by reading.
 | 764 | Change of a watch, without a position | Acted, so a removal could cancel a later watch's runs. Only the Go client sent a position. | It is refused, since it does not only stop things. |
 | 765 | Change or removal, after the operator had asked for the present definition again | Acted, since a request that changed nothing left the position where it was | That moves it too. |
 | 766 | Acceptance of a key's earlier nonce | Replaced that of its present one, if the lane had yet to start. The lane then waited, under a warning. | It is ignored. The nonce is its position. |
+
+## What a tester found then
+
+An independent tester, a model, paused executors under these commands on two shards, and found two more.
+
+| Bug | What happened | Now |
+|---|---|---|
+| 815 | `watch change` read the definition before its prompt, and the position after it. So it undid what another operator had changed meanwhile. | It reads the position first, and is refused if any watch has changed since. |
+| 816 | After an `add` that timed out, `suspend lift` found no suspension and sent nothing. The woken executor then set it. | It sends the lift anyway, which moves the position, and then says that there was none. |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,8 @@ func (c *suspendListCommand) Run(ctx context.Context) error {
 	})
 }
 
+var errNoSuspension = errors.New("there is no suspension")
+
 // suspensionsNamed returns more than one if shards differ on what the name covers.
 func suspensionsNamed(ctx context.Context, api *client.Client, name string) (*client.SuspensionList, error) {
 	list, err := api.Suspensions(ctx)
@@ -61,7 +64,7 @@ func suspensionsNamed(ctx context.Context, api *client.Client, name string) (*cl
 		return nil, err
 	}
 	if list.Suspensions = slices.DeleteFunc(list.Suspensions, func(s client.Suspension) bool { return s.Name != name }); len(list.Suspensions) == 0 {
-		return nil, fmt.Errorf("there is no suspension named %q", name)
+		return nil, fmt.Errorf("%w named %q", errNoSuspension, name)
 	}
 	return list, nil
 }
@@ -93,7 +96,9 @@ func (c *suspendLiftCommand) Run(ctx context.Context) error {
 		ctx, cancel := c.trying(ctx)
 		defer cancel()
 		list, err := suspensionsNamed(ctx, api, c.Name)
-		if err != nil {
+		if errors.Is(err, errNoSuspension) && (c.Release || c.Cancel) {
+			return cmp.Or(liftUnset(ctx, api, c.Name), err)
+		} else if err != nil {
 			return err
 		}
 		if err := printAnswer(&c.apiFlags, tables.Suspensions, list); err != nil {
@@ -115,4 +120,13 @@ func (c *suspendLiftCommand) Run(ctx context.Context) error {
 		}
 		return err
 	})
+}
+
+// liftUnset lifts a suspension that no shard has, so that a request to add it which is still on its way sets nothing.
+func liftUnset(ctx context.Context, api *client.Client, name string) error {
+	status, err := api.Status(ctx)
+	if err == nil {
+		_, err = api.Lift(ctx, client.LiftInput{Name: name, SetIn: make([]uint64, len(status.Shards)), Orders: client.LiftReleases})
+	}
+	return err
 }

@@ -73,8 +73,10 @@ func (f *watchFlags) over(d client.WatchDefinition) client.WatchDefinition {
 // previewPatience covers a preview's search of the logs.
 const previewPatience = 20 * time.Second
 
-// save shows the preview, asks, and saves.
-func (f *watchFlags) save(ctx context.Context, flags *apiFlags, api *client.Client, input client.PreviewInput) error {
+// save shows the preview, asks, and writes.
+func (f *watchFlags) save(ctx context.Context, flags *apiFlags, api *client.Client, input client.PreviewInput,
+	write func(context.Context, client.WatchDefinition) (*client.Watch, error),
+) error {
 	patient := *flags
 	patient.Timeout = cmp.Or(flags.Timeout, previewPatience)
 	trying, cancel := patient.trying(ctx)
@@ -90,10 +92,6 @@ func (f *watchFlags) save(ctx context.Context, flags *apiFlags, api *client.Clie
 		return errors.New("nothing was saved; give --yes to save it")
 	case !f.Yes && !agrees(ctx, "Save it?"):
 		return errors.New("nothing was saved")
-	}
-	write := api.AddWatch
-	if input.Change {
-		write = api.ChangeWatch
 	}
 	trying, cancel = flags.trying(ctx)
 	defer cancel()
@@ -118,7 +116,7 @@ func (c *watchAddCommand) Run(ctx context.Context) error {
 		return errors.New("give --contract, --event, --subject, --from-block and --resolver")
 	}
 	return c.withClient(func(api *client.Client) error {
-		return c.save(ctx, &c.apiFlags, api, client.PreviewInput{Definition: c.over(client.WatchDefinition{Name: c.Name, ChainID: c.ChainID})})
+		return c.save(ctx, &c.apiFlags, api, client.PreviewInput{Definition: c.over(client.WatchDefinition{Name: c.Name, ChainID: c.ChainID})}, api.AddWatch)
 	})
 }
 
@@ -132,11 +130,18 @@ func (c *watchChangeCommand) Run(ctx context.Context) error {
 	return c.withClient(func(api *client.Client) error {
 		trying, cancel := c.trying(ctx)
 		defer cancel()
+		before, err := api.Watches(trying)
+		if err != nil {
+			return err
+		}
 		was, err := api.Watch(trying, c.Name)
 		if err != nil {
 			return err
 		}
-		return c.save(ctx, &c.apiFlags, api, client.PreviewInput{Definition: c.over(was.Definition), Change: true})
+		input := client.PreviewInput{Definition: c.over(was.Definition), Change: true}
+		return c.save(ctx, &c.apiFlags, api, input, func(ctx context.Context, d client.WatchDefinition) (*client.Watch, error) {
+			return api.ChangeWatchAt(ctx, before.Position, d)
+		})
 	})
 }
 
