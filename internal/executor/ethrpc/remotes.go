@@ -153,7 +153,7 @@ func (c *Client) Run(ctx context.Context) {
 			life, e.stop = context.WithCancel(ctx)
 			e.spawn = func(task func(context.Context)) {
 				watchers.Go(func() {
-					threads.GrowStack()
+					threads.GrowDeepStack()
 					task(life)
 				})
 			}

@@ -9,3 +9,12 @@ func useStack(at int) byte {
 	var frame [10 << 10]byte
 	return frame[at]
 }
+
+// GrowDeepStack gives it twice that, which a check's query needs.
+func GrowDeepStack() { useDeepStack(0) }
+
+//go:noinline
+func useDeepStack(at int) byte {
+	var frame [17 << 10]byte
+	return frame[at]
+}
