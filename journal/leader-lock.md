@@ -94,3 +94,38 @@ That leaves the lock held 12% longer than at the release: 5.5 s against 4.9 at 2
 | Reading a block's or a settlement's orders in a tight loop first, so that cache misses overlap | A follower applied in 2.5 and 2.3 s against 2.2 |
 
 That left the thread at 20 to 35 µs an order on those machines, where 75,000/s needs 13. [The cost of an order](order-cost.md) goes on from there.
+
+## Version 8
+
+**Result. T10 and T1 are still missed, and neither was run at its size:** no quiet machine was free. The lock gained 2 to 3%, where T10 needs a fifth or more. Executors gained about 3% in T1.
+
+`BenchmarkLeader` ran two builds at once on four cores of a busy machine, one pair for each row. It took 21.4 µs an order alone. Of that the ledger has 57%, requests 19%, handing out 16% and replies 8%.
+
+| Build | µs an order under the lock | The build before, beside it | |
+|---|---|---|---|
+| The first two cuts below, and every cache line of an order and a ticket fetched (3aca1305) | 29.9 | 30.7 | The fetching was removed. |
+| Those cuts, and three more lines fetched | 25.0 | 25.5 | The same. It was three words, and is not committed. |
+
+The cuts were not timed without either, so each has only its own part of those profiles.
+
+| Cut | Before | After |
+|---|---|---|
+| A lane is found in a map, where a search missed the cache at each step. A plain receipt no longer allocates a refund. | 2.6% and 2.5% of the lock | 0.9% and 1.1% |
+| A checkpoint built each order's current try on the heap, to look for a hash that almost none has | 26.2 and 19.5 µs to save an order | 22.6 and 17.6. Every store makes 660 bytes less garbage an order. |
+| An endpoint's task starts with 32 KiB of stack. A query's wrappers had outgrown 16, so its stack was copied again 35 frames deep. | 4.6% of executors' profiles in T1 | 1.3% |
+
+T1 ran once with each build, at 1,500 orders/s on a small cluster and four cores. Its waits there followed the machine's other load, and show nothing.
+
+**Wrong guess: the fetching had fallen behind.** An order has grown to seven cache lines and a ticket to fourteen, of which five and six are read ahead. Reading them all took 0.9 s off the changes, and added 0.8 s to the fetching.
+So the misses probably overlap as far as they can, and only fewer bytes would help.
+
+### What stands in the way
+
+| Part of the lock | Share | What would cut it, by estimate |
+|---|---|---|
+| Allocating: four versions of an order of 448 bytes, a fifth for its alias, a ticket of 840 and an attempt of 304 | 15%, and fetching them 8% | A small record for what changes. The stored order is the struct's fields in their order, so that needs a second type and a conversion. |
+| Looking a new key up twice, to hand it out early and to save it | 7% | Half of it, by remembering that no checkpoint has been saved between the two. A mistake there runs a key twice, so it was not built just before a release. |
+| Encoding four events | 5% | 3%, by encoding them in the checkpoint. That costs more CPU in all, since they are cold by then. |
+| Surveys and reviews of 480 lanes | 7%, and a fifth on a real leader at 6,000 orders/s | Running totals. They are paced by the clock, so they matter least at the highest rate. |
+
+All four together might give a fifth. In T1 a leader's profile is a fifth system calls and under a tenth the ledger, and no function of an executor is large. [The roofline](roofline.md#what-limits-each-row) still describes it.
