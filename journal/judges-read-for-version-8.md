@@ -168,3 +168,8 @@ An independent tester, a model, read these. One was looser in a corner, and is m
 | The load is mined before tries are left open for an upgrade (ab495cf0) | The same nine open tries, and the same assertions. No order of the load is now unmined at the raise, which the test never required. |
 | A stopped cluster's ports (abaeee1b) | It changes no assertion. |
 | No sleep as an instrumented process exits (7fbdd01e) | The same tests run. A race that shows only in the second after `main` has returned is no longer seen. |
+| The unit test of stops' waits (4408ed7b) | The same assertions |
+| The soak's `justLapsed` (9c00f082) | **A new excuse, and a narrow one.** The manual gives `delayed` to such a try. It needs a stop, its whole 25 s, and a check that fails at the no-op but passed within 7 s, each with a planted violation. It does not ask why the call was unmined before that. So it would excuse a stop that was wrongly left unsent, if its check then happened to fail. |
+| Bug 750's expected failure became a test (4886b148) | It now names a position, so it promises less than the old one asked: a bare request still acts late, which the manual says. The simulation has a new rule, with a planted violation. Its storms no longer send a bare request. |
+| The API's tests of watches name a position (4886b148) | The same assertions, and a request without one must be refused. |
+| Bugs 815 and 816 (8d202863), and the leader's lock (182cd049 to 15631b24) | They only add tests, or change none. |
