@@ -153,6 +153,9 @@ func (c *CarrierCheck) Passages(answers []chain.Answer) []Passage {
 		at, p := c.checks[i].seat, &passages[i]
 		run := at.asRun(&answers[at.query])
 		*p = Passage{Rider: r, Result: c.checks[i].Result(answers), Uses: run.Runs[0].GasUsed, before: before, Shared: run.Status != chain.Answered}
+		if p.Result.InCompany {
+			p.Result = c.unlessFalseAlone(p.Result, i, answers)
+		}
 		p.Result = c.moved[i].amend(p.Result, p.Result.Support == wire.Confirmed, answers)
 		p.trace = trace{updates: at.carrier.Members[i].Needs}
 		p.trace.ran = seat{c.limited, i}.ran(&answers[c.limited.query]) || i < len(c.ample.riders) && seat{c.ample, i}.ran(&answers[c.ample.query])

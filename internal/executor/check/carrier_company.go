@@ -5,6 +5,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // A member of a simulation sees what those ahead of it did. So its pass holds only if they are signed with it,
@@ -56,4 +57,19 @@ func (s seat) inCompany(answer *chain.Answer) bool {
 		}
 	}
 	return false
+}
+
+// unlessFalseAlone returns the result of a member that has failed in company, unless its run alone has read a false condition.
+// That is what its next check would show, at the head of a carrier.
+func (c *CarrierCheck) unlessFalseAlone(inCompany Result, place int, answers []chain.Answer) Result {
+	alone, ran := c.alone[place]
+	if !ran {
+		return inCompany
+	}
+	own := c.checks[place]
+	own.seat, own.run = &alone.seat, alone.query
+	if result := own.Result(answers); result.Failure.Reason == order.PreconditionFailed && result.Unread == 0 {
+		return result
+	}
+	return inCompany
 }
