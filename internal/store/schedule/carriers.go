@@ -89,6 +89,11 @@ func (c *Chain) companyUntil(t *Ticket, now Clock) time.Duration {
 	return until
 }
 
+// passesGasWindow reports whether a batch of carriers has begun although that is full. Only urgent orders may, so it takes no others.
+func (f *filling) passesGasWindow() bool {
+	return len(f.tickets) > 0 && f.tickets[0].batched && f.lane.chain.gasWindow.isFull()
+}
+
 // awaitsCompany reports whether such a ticket waits now, and notes until when.
 func (c *Chain) awaitsCompany(t *Ticket, now Clock) bool {
 	k, until := &c.carrying, c.companyUntil(t, now)

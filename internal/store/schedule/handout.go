@@ -235,7 +235,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 			}
 		}
 		s.putBack(f)
-		if f.leftOne || f.last != nil || c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
+		if f.leftOne || f.last != nil || f.passesGasWindow() || c.backlog && slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches) {
 			f.limit = len(f.items)
 		}
 	}
