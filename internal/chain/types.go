@@ -151,6 +151,8 @@ type Query struct {
 	Warms bool
 	// Twin means that it is compared with the run before it, and so must find storage as warm as that one does.
 	Twin bool
+	// Conditions and Rest, unless nil, are what contracts.Carrier.Parted makes of it. Twins that share a call read their conditions once.
+	Conditions, Rest []byte
 	// Deal is as in the wire.Work of a Carrier.
 	Deal uint64
 	// Funds, unless nil, is what a Carrier's sender is known to hold.

@@ -32,6 +32,10 @@ func (c *CarrierCheck) runAlone(p *Plan, signer common.Address) {
 		if c.riders[place].needsTrial() {
 			limited = seat{p.simulate(c.terms, signer, c.riders[place:place+1], false), 0}
 			p.Queries[limited.query].Twin = true
+			for _, run := range [...]seat{ample, limited} {
+				q := &p.Queries[run.query]
+				q.Conditions, q.Rest = run.carrier.Parted(c.terms.Manifest.Guard)
+			}
 		}
 		c.alone[place] = aloneRun{ample, limited, warming}
 	}

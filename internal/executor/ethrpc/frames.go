@@ -42,8 +42,35 @@ func (r *request) frames(q *chain.Query, at order.BlockRef) {
 	r.hex(q.Guard[:]).text(`:{"stateDiff":{`).hex(listed[:]).text(":").hex(yes[:]).text("}}}")
 }
 
-// needs returns the gas that a call must have left to give a run all of its own. Each of two calls on the way keeps a 64th.
-func needs(q *chain.Query) uint64 { return q.Gas + q.Gas/31 }
+// needs returns the gas that a call must have left to give a run all of its own. Each of three calls on the way keeps a 64th.
+func needs(q *chain.Query) uint64 { return q.Gas + q.Gas/20 }
+
+// framed divides the places that share a call by their outer frames. Twins that can be parted have one, which reads their conditions.
+func framed(queries []*chain.Query, places []int) (frames [][]int) {
+	for len(places) > 0 {
+		size := 1
+		if i := places[0]; len(places) > 1 && places[1] == i+1 && queries[i+1].Twin && queries[i].Rest != nil && queries[i+1].Rest != nil {
+			size = 2
+		}
+		frames, places = append(frames, places[:size]), places[size:]
+	}
+	return frames
+}
+
+// frameOf returns the outer frame of the queries at some places.
+func frameOf(queries []*chain.Query, places []int) contracts.Frame {
+	q := queries[places[0]]
+	frame := contracts.Frame{Gas: q.Gas - min(chain.IntrinsicGas(q.Call.Data), q.Gas), Value: q.Call.Value, Carrier: q.Call.Data, Stays: q.Warms}
+	if len(places) == 1 {
+		return frame
+	}
+	outer := contracts.Frame{Gas: frame.Gas, Carrier: q.Conditions}
+	for _, i := range places {
+		frame.Carrier = queries[i].Rest
+		outer.Inside = append(outer.Inside, frame)
+	}
+	return outer
+}
 
 // sharing returns, of the queries at some places, those that each call of at most so much gas is to answer.
 func sharing(queries []*chain.Query, places []int, most uint64) (calls [][]int) {
@@ -84,10 +111,12 @@ func inFrames(queries []*chain.Query, places []int, most uint64) *chain.Query {
 		return first
 	}
 	shared := &chain.Query{Kind: chain.Call, Carrier: true, From: first.From, Price: first.Price, Funds: first.Funds, Code: contracts.FramesCode(), Guard: first.Call.To}
-	frames := make([]contracts.Frame, len(places))
-	for k, i := range places {
+	var frames []contracts.Frame
+	for _, together := range framed(queries, places) {
+		frames = append(frames, frameOf(queries, together))
+	}
+	for _, i := range places {
 		q := queries[i]
-		frames[k] = contracts.Frame{Gas: q.Gas - min(chain.IntrinsicGas(q.Call.Data), q.Gas), Value: q.Call.Value, Carrier: q.Call.Data, Stays: q.Warms}
 		if shared.Gas = min(shared.Gas+needs(q), most); q.Call.Value.Gt(&shared.Call.Value) {
 			shared.Call.Value = q.Call.Value
 		}
@@ -99,10 +128,19 @@ func inFrames(queries []*chain.Query, places []int, most uint64) *chain.Query {
 
 // unframe gives the queries at some places their parts of a shared answer, and returns those that have none.
 // whole means that the endpoint has run the call with all its gas, so that only a low guess can have left any.
-func unframe(asked *chain.Query, told *chain.Answer, places []int, answers []chain.Answer) (left []int, whole bool) {
-	gas, ends, err := contracts.DecodeFrames(told.Data)
-	if err != nil || told.Status != chain.Answered || len(ends) > len(places) {
+func unframe(queries []*chain.Query, asked *chain.Query, told *chain.Answer, places []int, answers []chain.Answer) (left []int, whole bool) {
+	gas, outer, err := contracts.DecodeFrames(told.Data)
+	frames := framed(queries, places)
+	if err != nil || told.Status != chain.Answered || len(outer) > len(frames) {
 		return places, false
+	}
+	var ends []contracts.Framed
+	for k, end := range outer {
+		if len(frames[k]) == 1 {
+			ends = append(ends, end)
+		} else {
+			ends = append(ends, end.Whole(0), end.Whole(1))
+		}
 	}
 	whole = gas+chain.IntrinsicGas(asked.Call.Data)+framesUnit >= asked.Gas
 	for k, end := range ends {
@@ -153,7 +191,7 @@ func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef
 		left = nil
 		for k, places := range calls {
 			if len(places) > 1 {
-				rest, whole := unframe(asked[k], &told[k], places, answers)
+				rest, whole := unframe(queries, asked[k], &told[k], places, answers)
 				left, passed, failed = append(left, withTwins(queries, rest, answers)...), passed || whole && asked[k].Gas == uint64(size)*framesUnit, failed || !whole
 			} else if answers[places[0]] = told[k]; told[k].Status == chain.Unknown {
 				unanswered = append(unanswered, places[0])

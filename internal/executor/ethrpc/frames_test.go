@@ -5,6 +5,8 @@ import (
 	"context"
 	"math"
 	"math/big"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -153,6 +155,56 @@ func TestTwinsShareACallAndEachCallIsWarmed(t *testing.T) {
 			if call[0] != 0 || queries[call[1]].Twin || !queries[call[len(call)-1]].Twin {
 				t.Fatalf("with %d gas, a call has the runs %v", most, call)
 			}
+		}
+	}
+}
+
+// The venue's view reads slot 0, so the gas that its call then sees shows whether that is warm, as it is on chain.
+func TestTwinsThatReadTheirConditionsOnceGiveTheRecordsThatEachDoesApart(t *testing.T) {
+	guard, keeper, venue := common.Address{0x9d}, common.Address{0xee}, common.Address{0x7e}
+	view := program.New().Push(0).Op(vm.SLOAD, vm.PUSH0, vm.MSTORE).Return(0, 32).Bytes()
+	code := program.New().Push(common.HashLength).Op(vm.CALLDATASIZE, vm.EQ, vm.ISZERO).Push(len(view) + 8).Op(vm.JUMPI).Append(view).Op(vm.JUMPDEST)
+	code.Push(0).Op(vm.SLOAD).Push(1).Op(vm.ADD, vm.DUP1, vm.PUSH0, vm.SSTORE, vm.PUSH0, vm.MSTORE)
+	code.Op(vm.GAS).Push(32).Op(vm.MSTORE, vm.CALLER).Push(64).Op(vm.MSTORE, vm.CALLVALUE).Push(96).Op(vm.MSTORE)
+	code.Op(vm.CALLDATASIZE).Push(code.Size()+5).Op(vm.JUMPI, vm.STOP, vm.JUMPDEST).Push(128).Push(0).Op(vm.REVERT)
+	client := start(t, profileOf(gethtest.ChainID), gethtest.Start(t, gethtest.Options{Funded: []common.Address{keeper}, Contracts: types.GenesisAlloc{
+		guard: {Code: contracts.GuardCode(), Storage: map[common.Hash]common.Hash{contracts.KeeperSlot(keeper): {31: 1}}}, venue: {Code: code.Bytes()},
+	}}).URL)
+	is := func(value uint64) []contracts.Condition {
+		return []contracts.Condition{{Call: contracts.Call{To: venue, Gas: 50_000, Data: make([]byte, common.HashLength)}, Accepts: contracts.Equal, Bound: uint256.Int{value}}}
+	}
+	members := []struct {
+		contracts.Member
+		want contracts.Outcome
+	}{
+		{contracts.Member{Conditions: is(0)}, contracts.Succeeded},
+		{contracts.Member{Conditions: slices.Concat(is(0), is(1))}, contracts.ConditionFalse},
+		{contracts.Member{Conditions: is(0), Call: contracts.Call{Data: []byte{1}}, Value: uint256.Int{7}}, contracts.Reverted},
+		{contracts.Member{Conditions: is(0), Postconditions: slices.Concat(is(1), is(0))}, contracts.PostconditionFalse},
+		{contracts.Member{Conditions: is(0), Prerequisite: contracts.Ticket{Number: 9}}, contracts.PrerequisiteUnmet},
+		{contracts.Member{Conditions: is(0), Postconditions: is(1)}, contracts.Succeeded},
+	}
+	var apart, joined []chain.Query
+	for _, m := range members {
+		for twin, limit := range []uint64{16_000_000, 100_000} {
+			m.Mark, m.Ticket, m.Until, m.Call.To, m.Call.Gas = contracts.Mark{1}, contracts.Ticket{Number: 1}, math.MaxUint32, venue, limit
+			c := contracts.Carrier{Opened: true, Members: []contracts.Member{m.Member}}
+			q := chain.Query{Kind: chain.Call, Carrier: true, From: keeper, Call: order.Call{To: guard, Value: c.Value(), Data: must.Get(c.Encode())}, Gas: params.MaxTxGas}
+			apart, q.Joins, q.Twin = append(apart, q), len(joined) > 0, twin == 1
+			q.Conditions, q.Rest = c.Parted(guard)
+			joined = append(joined, q)
+		}
+	}
+	at := client.headAt(t, 0).BlockRef
+	wanted := client.Read(t.Context(), at, apart)
+	for i, answer := range client.Read(t.Context(), at, joined) {
+		got, want := must.Get(contracts.ReportsOfCall(answer.Data))[0], must.Get(contracts.ReportsOfCall(wanted[i].Data))[0]
+		more, called := int(got.GasUsed)-int(want.GasUsed), want.Outcome != contracts.ConditionFalse && want.Outcome != contracts.PrerequisiteUnmet
+		if called && (more <= 0 || more > 4000) || len(answer.Data) >= len(wanted[i].Data) { // Only an answer in parts lacks the opener's record.
+			t.Errorf("run %d takes %d more gas than apart, and has %d bytes for %d", i, more, len(answer.Data), len(wanted[i].Data))
+		}
+		if got.GasUsed = want.GasUsed; !reflect.DeepEqual(got, want) || got.Outcome != members[i/2].want {
+			t.Errorf("run %d gives %+v, and apart %+v", i, got, want)
 		}
 	}
 }
