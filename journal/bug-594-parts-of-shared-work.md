@@ -44,6 +44,6 @@ A path in assembly for simple members took 3,794 (a3686788). That is 1.1% of `R2
 A check takes 570,000 gas a member on each of two endpoints, for 320,000. [The figures](provider-gas.md) have the targets that this misses.
 Where runs cannot share a call, each run alone is a call, as in version 7. That is with no state overrides, under a cap of 25M, and from Glamsterdam on, where a larger call would hide what storage costs.
 
-**Not covered, as in version 7:** work that one member makes and another clears in the check, where only the first then runs. A stranger's transaction can do the same.
+**Not covered, as in version 7:** work that one member makes and another clears in the check, where only the first then runs. That is [bug 751](bug-751-other-mixes-of-members.md).
 
 The scripts of bugs 28, 34 and 222 to 224 pass, unchanged.

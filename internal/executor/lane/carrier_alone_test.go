@@ -8,8 +8,10 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // In these tests the first member cheaply spares the last the work that is due in market 0, and is then refused on chain.
@@ -88,4 +90,25 @@ func TestTheSameHoldsWithATightMaxFee(t *testing.T) {
 	specs := []*order.Spec{r.waiverOf(650_000), r.spec(0, "trade", 1, 650_000/55), last}
 	r.carry(specs...) // It asks for a tight limit.
 	r.expectTradeOrNoSignature(specs...)
+}
+
+// The first member adds 1 to the cell. So the second is false only behind it, the third either way, and the fourth reverts either way.
+func TestAConditionThatIsFalseAloneTooNeedsNoSecondCheck(t *testing.T) {
+	r := newGuardRig(t)
+	on := func(value uint64) *order.Spec {
+		return with(r.spec(0, "trade", 2, 1), func(s *order.Spec) { s.Preconditions = []order.Condition{r.cellIs(value)} })
+	}
+	r.setCell(r.evm, cellOfRefusal, 1)
+	r.expectSigned(r.carry(r.trade(), on(0), on(7), r.waiverOf(0)), 1)
+	r.expect(3, order.PreconditionFailed, wire.Confirmed, "read 0, which is not eq 7")
+	if !r.verdicts[2].InCompany || r.verdicts[3].InCompany || !r.verdicts[4].InCompany {
+		t.Errorf("the verdicts are %+v", r.verdicts)
+	}
+}
+
+// The first member makes work due, and the second clears it. So the third meets none in company, and none alone.
+func TestOpenBug751AMemberTradesWhereOneAheadMakesWorkAndTheOneThatClearsItIsSkipped(t *testing.T) {
+	knownbug.Expect(t, 751, "the last member is signed, and does not trade")
+	r := newGuardRig(t)
+	r.expectTradeOrNoSignature(r.spec(0, "trade", 0, 1_500_000/55), r.waiverOf(0), r.spec(0, "tradeQuietly", cellOfLast, 1, cellNeverSet, cellNeverSet, 0, 0))
 }

@@ -56,7 +56,7 @@ func TestAFullGasWindowHoldsBackOnlyCarriersThatCanWait(t *testing.T) {
 	if i := slices.IndexFunc(r.handed, func(w *wire.Work) bool { return w.Guard == guard }); i < 0 || r.handed[i].Items[0].Spec.Priority != order.Urgent {
 		t.Fatal("the urgent order waits")
 	}
-	if keys := keysOf(r.sign()); !slices.Contains(keys, "{plain}0") || len(keys) > 100 {
+	if keys := keysOf(r.sign()); !slices.Contains(keys, "{plain}0") || len(keys) > 2 {
 		t.Fatalf("%d are signed, and the plain one is among them: %v", len(keys), slices.Contains(keys, "{plain}0"))
 	}
 }
