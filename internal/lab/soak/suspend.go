@@ -29,7 +29,7 @@ func (r *run) suspend(d dice, cancels bool, meanwhile func()) {
 	if many := pick(d, 100, 1000, 1000, 0); many != 0 { // Traders take turns, so it names the next so many.
 		r.locked(func() { s.Prefix = fmt.Sprint("{soak-", (len(r.record.Orders)/2/many+1)%(traders/many)) })
 	}
-	input := client.SuspendInput{Name: fmt.Sprint("soak-", d.Uint32()), ChainID: s.ChainID, Prefix: s.Prefix}
+	input := client.SuspendInput{Name: fmt.Sprint("soak-", d.Uint32()), ChainID: s.ChainID, Prefix: s.Prefix, Ahead: true}
 	if s.Prefix == "" {
 		input.Contract = &stops.Venue
 	}
