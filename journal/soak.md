@@ -274,7 +274,14 @@ And do `H1` and `H2` still hold with more than 10 million keys? One borrowed mac
 |---|---|---|---|---|---|---|---|---|
 | 839281d1 | 86668908 | `--guard`, quotas | 4 | 347,048 | 470 | 51 s | Passes | Passes |
 | 839281d1 | 1109 | `--mixed`, 300 a second | 4 | 515,954 | 414 | 53 s | **`untrue_reason` 1** | Passes |
+| 839281d1 | 2685829775 | 3,000 a second, from 713c57ee | 14, borrowed | 5,297,754 | 408 | 51 s | **`untrue_reason` 2** | Passes |
 
 **The one was the judge's.** A plain blocked stop was signed while its call passed, and stood behind three calls that got no-ops. By then it reverted, but for one block 5.6 s before its own no-op. That came at 26 s, by the clock, and the try ended as `delayed`.
 The manual gives that reason to a call that was not sent for want of a check that passed. A stop's check must fail for 5 s before the failure becomes the reason, which the manual did not say, and now does.
 The judge knew such a try only behind an earlier call of its tag. It now also allows it for a stop that has had its 25 s, and whose check fails at the no-op but passed within 7 s. Three planted violations hold each of those conditions, and the same record passes.
+So does the large one's, whose two were one trader's pair on one chain. I traced one. It was the same case, with 6.0 s.
+
+A second reader objected that this never asks why the call was not mined before. So the call must now also have had at most 2 s as its lane's first with a check that passed.
+Both records were deleted by then. By their traces, one call had a single block of that, and the other none.
+
+The large run's restore took 160 s for about two million orders, and the load was refused meanwhile. A first start of it was stopped by hand after three minutes: the borrowed machine gave outgoing connections the ports that a local cluster listens on.

@@ -30,6 +30,8 @@ const (
 
 	// clockSlack is how far the stores' agreed time may be from the true one.
 	clockSlack = 20 * time.Millisecond
+	// resendTime is how long a lane may take to check a call again, send it and have it mined.
+	resendTime = 2 * time.Second
 	// reloadTime is how long nodes may take to read a changed file.
 	reloadTime = 5 * time.Second
 	// oldPrice is the least age at which the contract may refuse a price. Its times are whole seconds, and a check is of the coming block.
@@ -524,11 +526,19 @@ func (c *court) lapsed(o *Order, from, to int64) bool {
 	return o.isGated() && slices.ContainsFunc(c.gateLows, overlaps) || o.Kind == blocked && slices.ContainsFunc(c.waveHighs, overlaps)
 }
 
-// justLapsed reports whether an order's check failed on the head at a time, and had passed on one within failsFor.
-func (c *court) justLapsed(o *Order, at int64) bool {
+// justLapsed reports whether a call's check failed on the head when it got its no-op, and had passed on one within failsFor.
+// It must also have had no chance to be mined: its check never passed for long while it was its lane's first.
+func (c *court) justLapsed(o *Order, t *tx) bool {
 	passes := func(b *block) bool { return (!o.isGated() || !b.gateLow) && !o.isRefused(b.fired, b.gateLow) }
-	heads := c.canonical[max(c.firstAfter(at-int64(failsFor))-1, 0):c.firstAfter(at)]
-	return len(heads) > 0 && !passes(heads[len(heads)-1]) && slices.ContainsFunc(heads, passes)
+	first, end := max(c.signed[t.slot], c.used[slot{t.from, t.nonce - 1}]), c.firstAfter(c.noops[t.slot])
+	var chance time.Duration
+	for n := c.firstAfter(first) + 1; n < end; n++ {
+		if parent := c.canonical[n-1]; passes(parent) {
+			chance += c.owed(parent.Time, c.canonical[n])
+		}
+	}
+	heads := c.canonical[max(c.firstAfter(c.noops[t.slot]-int64(failsFor))-1, 0):end]
+	return chance <= resendTime && len(heads) > 0 && !passes(heads[len(heads)-1]) && slices.ContainsFunc(heads, passes)
 }
 
 // keptBack reports whether a call's own checks kept it from being sent again for as long as it may block its lane. That takes
@@ -544,7 +554,7 @@ func (c *court) keptBack(o *Order, t *tx) bool {
 	if !c.blocked(t) {
 		return false
 	}
-	if (o.isStop() || o.Kind == blocked) && c.justLapsed(o, replaced) {
+	if (o.isStop() || o.Kind == blocked) && c.justLapsed(o, t) {
 		return true
 	}
 	failedCheck := c.lapsed(o, signed, replaced) || o.Kind == pulled && c.outlivedPrice(t)

@@ -99,13 +99,15 @@ func (w *world) outwait(second, block int) {
 	w.Faults = nil
 }
 
-// lapse has a blocked stop's call hold its lane until some second. From some block on it reverts.
-func (w *world) lapse(block, second int) {
+// lapse has a blocked stop's call become its lane's first in one block, revert from another on, and get a no-op in some second.
+func (w *world) lapse(first, reverts, second int) {
 	w.move(2, low, high)
-	w.move(block, high, high)
-	o := w.replaced(blocked, "delayed", second)
-	o.Ends[0].Rearmed, o.CancelSent, w.Faults = true, at(55), nil
-	o.Ends = append(o.Ends, End{Try: 1, Reason: "cancelled", Seen: at(56)})
+	w.move(reverts, high, high)
+	w.sign(w.order(plain, ended("", 50)), 0, 5, first)
+	o := w.order(blocked, End{Reason: "delayed", Rearmed: true, Seen: at(second + 5)}, End{Try: 1, Reason: "cancelled", Seen: at(56)})
+	o.CancelSent = at(55)
+	w.sign(o, 1, 5, 0)
+	w.sign(nil, 1, second, second+1)
 }
 
 func (w *world) move(block int, wavePrice, guardPrice uint64) {
@@ -312,10 +314,11 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		}},
 		{"an old price whose tag has nothing unmined", "", func(w *world) { w.outwait(30, 6) }},
 		{"a fresh price that is called delayed", "untrue_reason", func(w *world) { w.outwait(6, 30) }},
-		{"a stop whose check has just failed as its time runs out", "", func(w *world) { w.lapse(25, 30) }},
-		{"one whose check has long failed", "untrue_reason", func(w *world) { w.lapse(20, 30) }},
-		{"one whose check still passes", "untrue_reason", func(w *world) { w.lapse(31, 30) }},
-		{"one whose time has not run out", "untrue_reason", func(w *world) { w.lapse(15, 20) }},
+		{"a stop whose check has just failed as its time runs out", "", func(w *world) { w.lapse(24, 25, 30) }},
+		{"one that could have been mined before", "untrue_reason", func(w *world) { w.lapse(20, 25, 30) }},
+		{"one whose check has long failed", "untrue_reason", func(w *world) { w.lapse(24, 20, 30) }},
+		{"one whose check still passes", "untrue_reason", func(w *world) { w.lapse(29, 31, 30) }},
+		{"one whose time has not run out", "untrue_reason", func(w *world) { w.lapse(14, 15, 20) }},
 		{"an old price that counts against its order", "untrue_reason", func(w *world) { w.replaced(pulled, "simulation_reverted", 12).Modern = true }},
 		{"a price that grew old behind a gap", "", func(w *world) { w.outlive(11) }},
 		{"a price that grew old because its call was not sent", "untrue_reason", func(w *world) { w.outlive(6) }},
