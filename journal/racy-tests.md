@@ -32,3 +32,18 @@ A cluster that is killed leaves no such mark.
 | `TestWebhooksBringEveryEventInOrderWhileNodesAreKilled`, `TestOneCertificateIsRevokedUnderLoad`, `TestOnARealCluster`, the examples' `killNodes` | A status names no leader during an election. | They wait for one. |
 | `TestWithTwoEndpointsRequiredNoCallIsSignedOnOne` | It demanded the order's `last_check` as soon as the status warned. | It waits for that or a signature, and then demands no signature. |
 | `TestTriesThatAreOpenAtAnUpgradeEndTruly` | It drops every send, and needs nine orders signed. The load's backlog could take the lanes first, and a stuck lane takes no more. | The load's orders are mined first. |
+
+## Under stress
+
+Each of these ran on 12 cores that other work kept at a load of 50 to 130. Only `deploy/alerts.test.ts` failed, once. So these runs bound the rate of failures loosely, and do not show that one run in three has become rare.
+
+| What | Runs |
+|---|---|
+| `./test` | One whole with the race detector, and one without |
+| `cmd/kestrel`, `devnet` and `bench`, with the detector | 1 |
+| The chaos scenarios, four at once | 1 |
+| The TypeScript tests | 2. In the first, four of the page's met a stale build of the client. |
+| `.ci/run resolvers` | 5 |
+| Eleven packages whose tests have goroutines and sockets, with the detector | 2 |
+
+**On two cores** every package but the simulation passed, in three commands and not as the README's one. The chaos scenarios took 1,120 s, and `./test` 880 and 900 s. The simulation was not run so.
