@@ -26,6 +26,8 @@ const (
 type gasWindow struct {
 	// out is the gas that the batches in hand take to check, on each endpoint. size is zero until it has been learnt.
 	out, size float64
+	// regains, unless zero, is the size that it had before a pause. It doubles until it is back there, or a batch is slow.
+	regains float64
 	// base is the least time that batches have lately taken, or zero.
 	base time.Duration
 	// timedAt is when a batch last showed its time.
@@ -62,7 +64,7 @@ func (w *gasWindow) isFull() bool { return w.out >= w.most() }
 
 func (w *gasWindow) handed(b *batch) {
 	if b.handedAt-w.timedAt > gasPause { // All of it would reach the providers at once.
-		w.size = min(w.size, firstGasWindow)
+		w.size, w.regains = min(w.size, firstGasWindow), max(w.size, w.regains)
 	}
 	w.out += b.simulated
 }
@@ -87,6 +89,11 @@ func (w *gasWindow) finished(b *batch, took, limit time.Duration) {
 	growth := min(float64(w.base+limit)/2/float64(max(took, 1))-1, 1)
 	if late {
 		growth = -0.5
+	}
+	if growth <= 0 || w.size >= w.regains {
+		w.regains = 0
+	} else {
+		growth = max(growth, min((w.regains-w.size)/b.simulated, 1))
 	}
 	if used < 0.5 || used < 0.9 && growth > 0 { // So it is never much more than has been tried.
 		return
