@@ -185,7 +185,7 @@ func (c *Chain) memberSigned(o *order.Order, sparesTrial bool) float64 {
 func (k *carrying) mined(o *order.Order, now time.Duration) {
 	k.sizes.mined(o, now)
 	simulated := float64(simulatedGas(o.Manifest))
-	smooth(&k.receipts.used, max(float64(o.Inclusion.GasUsed), simulated/2)) // One that came too late says nothing of the next.
+	smooth(&k.receipts.used, max(float64(o.Inclusion.GasUsed), simulated*4/5)) // Refunds take at most a fifth. One that came too late says nothing of the next.
 	smooth(&k.receipts.limit, simulated)
 }
 
