@@ -76,3 +76,19 @@ func TestNoGasWindowBindsOwnNodes(t *testing.T) {
 		t.Errorf("once they look distant it is %.0f, and they had taken %.0f", w.most(), w.out)
 	}
 }
+
+func TestAfterAPauseTheGasWindowDoublesBackUnlessABatchIsSlow(t *testing.T) {
+	const limit, before = 500 * time.Millisecond, 3 * firstGasWindow
+	for first, regained := range map[time.Duration]bool{300 * time.Millisecond: true, 400 * time.Millisecond: false} {
+		w, took := gasWindow{size: before, base: 200 * time.Millisecond}, first
+		for now := time.Hour; now < time.Hour+600*time.Millisecond; now, took = now+took, 300*time.Millisecond {
+			b := &batch{handedAt: now, took: took}
+			w.handed(b)
+			b.simulated, w.out = w.size, w.size
+			w.finished(b, took, limit)
+		}
+		if regained && w.size != before || !regained && w.size > before/2 {
+			t.Errorf("two rounds after a pause, of which the first took %s, it is %.0f", first, w.size)
+		}
+	}
+}
