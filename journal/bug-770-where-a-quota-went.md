@@ -45,6 +45,15 @@ Orders signed a second at `--rate 300 --gas-limits`, which always leaves a backl
 
 **The cost.** Stated quotas are now spent more fully, and refuse more after a stall: about 4% of the calls in these runs, where it was 2%.
 
+## The whole soak
+
+It ran once for 30 minutes with `--gas-limits` and its old seed, from 713c57ee, on the tracing build of these changes. Other scripts shared its four cores for about half of that. It had 348,140 orders and 467 faults.
+**No order was left waiting.** The longest wait unsigned was 23 s where quotas are learnt, from 185 s, and 31 s where they are stated. The audit passed. **The judge still failed it,** on two other counts:
+
+- One of the soak's own suspensions covered no order yet, and was refused by a rule that had just come. That gave three findings. The soak now says that its suspensions are for orders to come.
+- One try ended as `unincludable`, which the judge called untrue. Its call was signed behind two that got no-ops, and miners began to shun it 8 s later. Its no-op came 27.7 s after its signature, 21.9 s after it stood first, and 19.7 s into the fault. The judge asks for 23 s of the fault itself.
+  The call was shunned, so the reason looks true, and the order ran on its next try. Whether that no-op was early was not settled, and the judge was not changed.
+
 ## What lost
 
 | Tried | Why not |

@@ -259,7 +259,7 @@ Stops that a watch kept waited over two minutes behind that backlog.
 
 **I then changed its load twice, and it failed both times.** At half the rate, the chain whose quotas are learnt signed 45 to 60 orders a second when sound, for 48 offered. Each fault's backlog therefore lasted, and the longest wait was 84 s.
 With gas limits, as version 7 had, it signed about 78 for 90, and orders waited up to 185 s. The chain whose quotas are stated kept up, with 58 s at worst.
-Version 7 passed that judge, but without the watch, the blocked stops and the suspensions. **Whether their calls or a poorer learning of quotas make the difference was not traced.** The machine was busy, though the soaks had four cores of their own until CI began beside the last two.
+Version 7 passed that judge, but without the watch, the blocked stops and the suspensions. **Whether their calls or a poorer learning of quotas make the difference was not traced** until [bug 770](bug-770-where-a-quota-went.md). The machine was busy, though the soaks had four cores of their own until CI began beside the last two.
 
 **The last run found [bug 750](bug-750-a-suspension-comes-back.md),** which held all the orders that its examples name. Its three gaps were the new guards' own deployments, whose sender's first nonce is in the genesis. The judge now leaves that sender out when it reads the chain.
 
