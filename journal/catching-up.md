@@ -71,6 +71,22 @@ Each is one run with 10 million keys and a clean audit. The whole cluster had fo
 **Found by an independent tester, a model.** `status` called a copying store down, and advised starting it. It now also says `catching_up`, with what is left.
 A finished file that is damaged on the follower's disk before the copy ends is not checked again. That is left, since it is found like any damaged table: when it is read, or sent on.
 
+## At 25 to 30 million keys
+
+These ran at 839281d1 and T1's whole rate, on a borrowed machine of 24 cores, beside a soak on other cores. Its disk had 24 GB free, so **100 million keys did not fit,** and most runs kept their files in memory, where a sync costs nothing. Each row is one run.
+
+| Case | Keys | Files | Cores | Result | Audit |
+|---|---|---|---|---|---|
+| `H2`, elections | 30 million | On disk | 14 | It sent 1.001 times the 8.5 GiB, in 106 s and 11 kills. The p99 was 298 ms, and 282 with no copy. | Passes |
+| The same | 30 million | In memory | 10 | 1.006 times, in 108 s and 11 kills. 427 ms against 582. | Passes |
+| `H2`, each side killed in turn | 30 million | In memory | 10 | 0.998 times, in 87 s and 9 kills | Passes |
+| `H1`, away for the whole 30 minutes | 25 million | In memory | 10 | No copy. Each other store's log had grown to 1.9 GB. The one that returned opened its gate after 135 s, and had 2.9 GiB of memory just afterwards. | **Not finished** |
+
+**`H1` has no report of its own.** Its audit of 5.8 million orders took 19 GiB, the machine ran short, and I had it stopped. So its row is read from the stores' logs and directories, and has no waits. No second's count of queued orders was over 957.
+Two runs of `H2` at 35 million keys gave no result either. One lost a port to an outgoing connection, and I interrupted the other for want of memory.
+
+A copy took the same time on disk as in memory, so the disk is not its limit. At that pace 100 million keys would take six minutes.
+
 ## A question for separate machines
 
 On one machine a copy crosses no network, and a kill leaves the page cache whole. So two things are open. What does a copy cost the leader's orders when it fills a link?
