@@ -6,7 +6,7 @@ Figures are single runs of `R9` on Base with seed 3182555448, on four cores of a
 
 ## A member that fails behind others
 
-Its failure says nothing, since a member ahead may be the cause. It needs a check in which nothing has run before it.
+Its failure says nothing, since a member ahead may be the cause. It needs a check in which nothing has run before it. For a false condition, [its run alone is now that check](gas-of-a-check.md).
 
 | Option | Calls | Verdict |
 |---|---|---|

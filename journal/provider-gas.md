@@ -44,7 +44,7 @@ On Ethereum a cascade has about 40 carriers, and most calls are made whatever th
 
 ## What is missed
 
-**These figures are from before [bug 733's fix](bug-733-a-limit-never-tried-alone.md),** which made a check 43% dearer again. In single runs, `R2` on Base then took **13.7 and 13.9 s** at 0.25 calls an order, **14.2 s** enforced, and **16.8 s** on Arbitrum, which misses by 26 ms. The other cases were not run again.
+**These figures are from before [bug 733's fix](bug-733-a-limit-never-tried-alone.md),** which made a check 43% dearer again. In single runs, `R2` on Base then took **13.7 and 13.9 s** at 0.25 calls an order, **14.2 s** enforced, and **16.8 s** on Arbitrum, which misses by 26 ms. The other cases were not run again. [Later savings](gas-of-a-check.md) have a page of their own.
 
 | Case | Before the fix | Now | Target |
 |---|---|---|---|

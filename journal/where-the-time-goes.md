@@ -3,8 +3,7 @@
 `kestrel bench --trace` [follows each order](../internal/lab/bench/README.md#where-the-time-goes) through the nodes. Times are milliseconds from the block that moves the price. The chain is the model of Base, behind three ordinary providers, and a signature takes 100 ms.
 Every case has its full size: 11,279 stops at default settings, 5 stores, 3 signers, 24 executors and 16 keys. Every audit behind these tables was clean, and no order was lost.
 
-Both tables are from before [bug 733's fix](cascade-figures.md#with-each-members-whole-trial-alone), after which `R2` takes 13.3 s and the providers' gas binds.
-**`R2` took 1.22 times the least that its blocks allow, and Kestrel's machines mostly wait.** [The second table](#the-second-table) is the newer, and [the last section](#what-stands-in-the-way) says what is left.
+**`R2` is bound by its providers' gas, and takes 1.08 to 1.29 times the least that this allows. Kestrel's machines mostly wait.** [The third table](#the-third-table) is the newest, and [the last section](#what-stands-in-the-way) says what is left. The first two are from before [bug 733's fix](cascade-figures.md#with-each-members-whole-trial-alone).
 
 **The question for separate machines.** On one machine, 33 processes share their cores, a disk and a loopback. Does a network, or a leader with a machine of its own, change where the time goes?
 And which limit comes first at ten times the cascade, with more gas, beside a million stops, with one hot tag or market, and on four shards? The machine at hand was too busy to time those.
@@ -175,10 +174,66 @@ This is c2f2b41b, on the same layout and seeds, and other machines. A check now 
 
 The run beside a million stops had landed its cascade, but was cut off during its audit, so it gives no figure.
 
+## The third table
+
+This is `R2` at a4b84120, where a member runs four times on each of two providers, after [the savings in that](gas-of-a-check.md). It ran at full size on eight cores of one busy machine, since separate ones had changed nothing. Those cores were its own, but their caches and memory were not.
+Each run followed one of the build before those savings, which took 13,059, 13,262 and 13,241.
+
+| Seed, and the machine's load average | 2846117530, 49 | 917354201, 109 | 3301928476, 138 |
+|---|---|---|---|
+| **p99 wait** | **12,450** | **13,029** | **14,847** |
+| **The limit** | **11,500** | **11,500** | **11,500** |
+| Over the limit | 1.08 | 1.13 | 1.29 |
+| The benchmark's floor, which counts only blocks | 10,500 | 10,100 | 10,700 |
+| **Orders: 50% / 90% / last** | | | |
+| Fired | 163 / 227 / 227 | 152 / 202 / 202 | 166 / 218 / 218 |
+| Handed out | 6,038 / 10,784 / 12,030 | 6,396 / 11,389 / 12,617 | 7,783 / 12,802 / 14,479 |
+| Checked | 6,346 / 11,114 / 12,730 | 6,720 / 11,703 / 12,862 | 8,024 / 13,477 / 14,724 |
+| Signed | 6,447 / 11,215 / 12,831 | 6,822 / 11,805 / 12,963 | 8,124 / 13,578 / 14,826 |
+| Journaled | 6,451 / 11,218 / 12,834 | 6,825 / 11,806 / 12,965 | 8,127 / 13,580 / 14,829 |
+| Sent | 6,470 / 11,235 / 12,871 | 6,842 / 11,823 / 13,002 | 8,144 / 13,598 / 14,846 |
+| In a block | 6,867 / 11,460 / 13,009 | 7,070 / 12,048 / 13,219 | 8,254 / 13,660 / 15,022 |
+| **Machines or lanes: 50% / 90% / last** | | | |
+| Price block seen, by 24 executors | 59 / 109 / 117 | 61 / 103 / 110 | 69 / 114 / 116 |
+| Its prices reach the leader | 98 | 112 | 100 |
+| Handed out, to 15 lanes | 11,743 / 12,005 / 12,030 | 12,331 / 12,592 / 12,617 | 14,200 / 14,457 / 14,479 |
+| Checked | 12,068 / 12,514 / 12,730 | 12,506 / 12,767 / 12,862 | 14,445 / 14,699 / 14,724 |
+| Signed, by 3 signers | 12,615 / 12,831 / 12,831 | 12,868 / 12,963 / 12,963 | 14,801 / 14,826 / 14,826 |
+| Journaled | 12,172 / 12,619 / 12,834 | 12,610 / 12,871 / 12,965 | 14,551 / 14,803 / 14,829 |
+| Sent | 12,209 / 12,637 / 12,871 | 12,648 / 12,905 / 13,002 | 14,577 / 14,821 / 14,846 |
+| In a block | 12,450 / 12,807 / 13,009 | 12,868 / 13,029 / 13,219 | 14,847 / 15,022 / 15,022 |
+| **One order, since its phase before: typical / slowest 1%** | | | |
+| In the leader's queue | 5,876 / 11,707 | 6,245 / 12,324 | 7,616 / 14,058 |
+| Its checks | 301 / 700 | 260 / 820 | 256 / 1,355 |
+| Its signature | 102 / 103 | 101 / 104 | 101 / 105 |
+| Its commit | 3 / 8 | 2 / 11 | 3 / 8 |
+| Its send | 37 / 49 | 18 / 51 | 18 / 70 |
+| In the pool | 231 / 566 | 163 / 275 | 167 / 312 |
+| **Until 90% had landed, in % of one core: computing / in the kernel / syncing** | | | |
+| The leader | 18.7 / 8.8 / 4.3 | 18.0 / 7.2 / 4.2 | 18.2 / 7.9 / 3.7 |
+| Another store | 8.2 / 5.6 / 3.8 | 7.5 / 4.9 / 3.7 | 7.2 / 5.1 / 3.4 |
+| A signer | 1.8 / 1.5 / 0 | 1.8 / 1.3 / 0 | 1.9 / 1.3 / 0 |
+| An executor | 2.2 / 1.0 / 0 | 2.0 / 0.9 / 0 | 2.0 / 1.0 / 0 |
+| **The lanes' time until then, in %** | | | |
+| Idle, since the next blocks are spoken for | 0 | 0 | 0 |
+| Idle for the window on gas | 42.6 | 46.2 | 51.1 |
+| Idle, since no order is due | 1.4 | 1.3 | 1.2 |
+| Waiting for a check's answers | 40.0 | 35.5 | 29.8 |
+| In a check that came to nothing | 0.8 | 2.4 | 5.1 |
+| Waiting for signatures | 14.5 | 13.9 | 12.2 |
+| Sending between nodes, and the commit | 0.8 | 0.6 | 0.6 |
+| Checks for an order | 1.02 | 1.03 | 1.09 |
+| **The blocks' gas, in %: ours / others' / empty** | 72.2 / 25.2 / 2.7 | 69.2 / 5.0 / 25.8 | 60.1 / 15.5 / 24.3 |
+
+**The limit** is 99% of 11,279 orders, at 770,000 gas on each of two providers, where three run 1,500M a second. It leaves out the 0.2 s until they fire, and the 0.4 s from a check to its block.
+
+**Why the last were last.** They waited for others, 11 to 14 s in the leader's queue, and had 1.00 to 1.15 checks each. The lanes finish within 0.7 s, so there is no slow machine. In the worst run one check in twelve was wasted, and each late one also shrinks the window.
+
 ## What stands in the way
 
-1. **Blocks.** In `R2` only 5% of their gas is empty, and most of that is at the start. Others outbid Kestrel for a sixth, which is 1.8 of the 2.1 s over the limit. Less gas an order is the one large gain left.
-2. **The providers' gas, just behind.** Three allow `R2` about 8.8 s, so it has no slack: whatever takes some of it shows at once. That is a lost provider in `R4`, and sifts in `R8`. A fourth provider should help, and was not tried.
+1. **The providers' gas.** Lanes wait for it, or for a check, for over four fifths of their time, and never for blocks. The target of about 11.5 s needs 715,000 gas a member. The four calls alone are 608,000, and three readings of the conditions 102,000. [What is left to save](gas-of-a-check.md#not-built) weakens the check, or helps only the model.
+   Late checks add up to 2 s, so a steadier window comes next. [A venue's word](declared-reverts.md) removes this limit. A fourth provider should too, and was not tried.
+2. **Blocks, a second behind.** Others outbid Kestrel for a twentieth to a quarter of their gas. Less gas an order is the one large gain there.
 3. **Calls, for plain orders.** `R1`'s lanes wait for quota for three quarters of the time, at 14 calls an order.
 4. **One batch at a time in a lane.** That binds only under about five keys a shard, of which one is kept for urgent orders.
 5. **Firing,** at about 20 µs a stop on the leader's one thread.
