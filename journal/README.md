@@ -494,6 +494,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |
 | [746 to 748](bug-746-half-a-copy-founds-a-shard.md) | A store with half a copy brought its shard back empty, beside a sound backup |
 | [750, 764 to 766, 815, 816](bug-750-a-suspension-comes-back.md) | A suspension came back after its lift, and other delayed commands undid later ones |
+| [823](bug-823-an-election-forgets-the-wait.md) | After an election, a declared member that one ahead makes dearer loses a try |
 | [770](bug-770-where-a-quota-went.md) | The plain soak fell behind its quotas |
 | [771](bug-771-a-lifted-quota.md) | A quota that is lifted in a backlog is outgrown slowly |
 | [772](bug-772-plain-orders-outrun-three-quotas.md) | Without gas limits, the plain soak needs more than its quotas |

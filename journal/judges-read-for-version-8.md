@@ -173,3 +173,12 @@ An independent tester, a model, read these. One was looser in a corner, and is m
 | Bug 750's expected failure became a test (4886b148) | It now names a position, so it promises less than the old one asked: a bare request still acts late, which the manual says. The simulation has a new rule, with a planted violation. Its storms no longer send a bare request. |
 | The API's tests of watches name a position (4886b148) | The same assertions, and a request without one must be refused. |
 | Bugs 815 and 816 (8d202863), and the leader's lock (182cd049 to 15631b24) | They only add tests, or change none. |
+
+## The soak's last two changes
+
+An independent tester, a model, read these.
+
+| Change | Verdict |
+|---|---|
+| `justLapsed` asks whether the call had a chance to be mined (82180653) | Stricter. The old conditions stand, and one is added. Each of its six parts was taken out in turn, and the planted cases failed every time. It counts only whole blocks, so it allows up to a block more than its 2 s at each end. It adds up separate short chances, which errs on the strict side. This reader ran no soak with it. |
+| The soak's suspensions say `ahead` (d171754f) | Right, and it changes no judge. That word only skips the API's refusal of a suspension that covers nothing, which has tests of its own. The soak counts the orders that are accepted under a suspension, but as before demands none. So a wrong prefix in its load would not fail it. |
