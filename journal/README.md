@@ -490,6 +490,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [733](bug-733-a-limit-never-tried-alone.md) | A member's limit is never tried alone |
 | [734](bug-734-cheaper-and-dearer-at-once.md) | One member ahead spares work, and another adds some |
 | [817](bug-817-made-dearer-by-one-ahead.md) | A declared member that one ahead made dearer lost a try |
+| [824](bug-824-warming-disagrees.md) | Honest endpoints disagreed on the run that warms |
 | [751](bug-751-other-mixes-of-members.md) | One member ahead makes work, and the one that clears it is skipped |
 | [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |
 | [746 to 748](bug-746-half-a-copy-founds-a-shard.md) | A store with half a copy brought its shard back empty, beside a sound backup |

@@ -45,15 +45,19 @@ func lowCap(votes []vote[*chain.Answer]) *chain.Answer {
 }
 
 // sameOutcomes compares two simulations of a carrier, as far as both reached. Honest nodes may differ in the gas that they
-// give a call, and in what its members use.
-func sameOutcomes(a, b []byte) bool {
+// give a call, and in what its members use. A run that warms calls contracts.LensAddress, which has code only where it shares a call.
+func sameOutcomes(a, b []byte, warms bool) bool {
 	if bytes.Equal(a, b) {
 		return true
 	}
 	x, _ := contracts.ReportsOfCall(a) // What is malformed has no reports.
 	y, _ := contracts.ReportsOfCall(b)
+	reachedCall := func(r *contracts.Report) bool {
+		return r.Outcome == contracts.Succeeded || r.Outcome == contracts.NoCode
+	}
 	for i := range min(len(x), len(y)) {
 		switch {
+		case warms && reachedCall(&x[i]) && reachedCall(&y[i]):
 		case x[i].Outcome == contracts.NotReached || y[i].Outcome == contracts.NotReached:
 			return true
 		case x[i].Outcome != y[i].Outcome || x[i].Index != y[i].Index:

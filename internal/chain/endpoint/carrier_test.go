@@ -38,3 +38,26 @@ func TestEveryVoiceKeepsACarriersRecordsBesideALaggingEndpoint(t *testing.T) {
 		t.Errorf("%+v", a)
 	}
 }
+
+// Bug 824.
+func TestARunThatWarmsAgreesWhetherOrNotItSharedACall(t *testing.T) {
+	answer := func(outcome contracts.Outcome) *chain.Answer {
+		var mark contracts.Mark
+		return &chain.Answer{Status: chain.Answered, Data: append([]byte{byte(outcome), 0, 0, 0, 0, 1, 0, byte(len(mark))}, mark[:]...)}
+	}
+	for name, c := range map[string]struct {
+		warms bool
+		a, b  contracts.Outcome
+		want  relation
+	}{
+		"shared and apart":  {true, contracts.Succeeded, contracts.NoCode, same},
+		"apart and shared":  {true, contracts.NoCode, contracts.Succeeded, same},
+		"a false condition": {true, contracts.NoCode, contracts.ConditionFalse, contradictory},
+		"a member's run":    {false, contracts.Succeeded, contracts.NoCode, contradictory},
+	} {
+		query := &chain.Query{Kind: chain.Call, From: [20]byte{1}, Carrier: true, Warms: c.warms}
+		if got := compareAnswers(query, answer(c.a), answer(c.b)); got != c.want {
+			t.Errorf("%s: the relation is %d, want %d", name, got, c.want)
+		}
+	}
+}

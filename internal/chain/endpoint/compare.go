@@ -117,7 +117,7 @@ func compareAnswers(q *chain.Query, a, b *chain.Answer) relation {
 	case q.Kind == chain.Estimate:
 		alike = max(x, y) <= estimateSpread*min(x, y)
 	case q.Carrier:
-		alike = sameOutcomes(a.Data, b.Data)
+		alike = sameOutcomes(a.Data, b.Data, q.Warms)
 	case !q.Simulates():
 		alike = a.Number == b.Number && sameWords(a.Data, b.Data, q.Words)
 	}
