@@ -125,7 +125,9 @@ func (n *node) provider(playing *atomic.Pointer[fault], played *atomic.Int64) st
 		if len(passed) == 0 {
 			return replies
 		}
-		response, err := http.Post(n.url, "application/json", bytes.NewReader(must.Get(json.Marshal(passed))))
+		request := must.Get(http.NewRequest(http.MethodPost, n.url, bytes.NewReader(must.Get(json.Marshal(passed)))))
+		request.Header = http.Header{"Content-Type": {"application/json"}, "Accept-Encoding": {"identity"}} // An instrumented node compresses slowly.
+		response, err := http.DefaultClient.Do(request)
 		if err != nil {
 			panic(http.ErrAbortHandler)
 		}

@@ -2,11 +2,7 @@ package test_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -93,82 +89,36 @@ func (c *cluster) restartApart(name string, differ func(*config.File)) {
 	c.awaitReady(name)
 }
 
-// refusing is an endpoint in front of a node that answers some methods with an error of its own.
-type refusing struct {
-	*httptest.Server
-	// errors maps methods to their error objects.
-	errors  atomic.Pointer[map[string]string]
-	refused atomic.Int64
-}
-
-func (n *node) refusing(errors map[string]string) *refusing {
-	e := new(refusing)
-	e.errors.Store(&errors)
-	answer := func(call json.RawMessage) json.RawMessage {
-		var head struct {
-			ID     json.RawMessage
-			Method string
-		}
-		_ = json.Unmarshal(call, &head) // The node judges what is malformed.
-		if refusal := (*e.errors.Load())[head.Method]; refusal != "" {
-			e.refused.Add(1)
-			return fmt.Appendf(nil, `{"jsonrpc":"2.0","id":%s,"error":%s}`, head.ID, refusal)
-		}
-		reply, err := http.Post(n.url, "application/json", bytes.NewReader(call))
-		if err != nil {
-			panic(http.ErrAbortHandler)
-		}
-		defer func() { _ = reply.Body.Close() }()
-		body, _ := io.ReadAll(reply.Body) // A short reply is one more fault of this endpoint.
-		return body
-	}
-	e.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, err := io.ReadAll(r.Body)
-		var calls []json.RawMessage
-		switch {
-		case err != nil || r.Method != http.MethodPost:
-			w.WriteHeader(http.StatusMethodNotAllowed)
-		case json.Unmarshal(body, &calls) != nil:
-			_, _ = w.Write(answer(body)) // The caller may have gone.
-		default:
-			for i := range calls {
-				calls[i] = answer(calls[i])
-			}
-			_ = json.NewEncoder(w).Encode(calls) // The caller may have gone.
-		}
-	}))
-	n.t.Cleanup(e.Close)
-	return e
-}
-
 func TestANodesOwnLimitFailsNoOrder(t *testing.T) {
 	t.Parallel()
-	for name, limit := range map[string]map[string]string{
-		"cap on gas":     {"eth_estimateGas": `{"code":-32000,"message":"gas required exceeds allowance (30000)"}`},
-		"internal error": {"eth_estimateGas": `{"code":-32603,"message":"Revm error: database is locked"}`},
-		"cap on fees":    {"eth_sendRawTransaction": `{"code":-32000,"message":"tx fee (0.02 ether) exceeds the configured cap (0.01 ether)"}`},
+	for name, limit := range map[string]*fault{
+		"cap on gas":     {call: answering(refusal("-32000", "gas required exceeds allowance (30000)"), "eth_estimateGas")},
+		"internal error": {call: answering(refusal("-32603", "Revm error: database is locked"), "eth_estimateGas")},
+		"cap on fees":    {call: answering(refusal("-32000", "tx fee (0.02 ether) exceeds the configured cap (0.01 ether)"), "eth_sendRawTransaction")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := startGeth(t)
-			endpoints := []*refusing{n.refusing(nil), n.refusing(nil), n.refusing(nil)}
-			d := startFunded(n, endpoints[0].URL+","+endpoints[1].URL+","+endpoints[2].URL, "--confirmations", "1")
+			var limits [3]atomic.Pointer[fault]
+			var refused atomic.Int64
+			var urls []string
+			for i := range limits {
+				urls = append(urls, n.provider(&limits[i], &refused))
+			}
+			d := startFunded(n, strings.Join(urls, ","), "--confirmations", "1")
 			n.keepMining()
 			// All have the limit for a few blocks. Then each keeps it in turn, so the one that is preferred does.
-			for round, keeps := range endpoints {
-				for _, e := range endpoints {
-					e.errors.Store(&limit)
+			for keeps := range limits {
+				for i := range limits {
+					limits[i].Store(limit)
 				}
-				refused := func() int64 {
-					return endpoints[0].refused.Load() + endpoints[1].refused.Load() + endpoints[2].refused.Load()
-				}
-				before := refused()
-				keys := d.submit(d.trades(fmt.Sprint("round-", round), 5)...)
-				eventually(t, "a request has met the limit", func() bool { return refused() > before })
+				before := refused.Load()
+				keys := d.submit(d.trades(fmt.Sprint("round-", keeps), 5)...)
+				eventually(t, "a request has met the limit", func() bool { return refused.Load() > before })
 				d.awaitBlock(n.head().Number.Uint64() + 3)
-				for _, mended := range endpoints {
-					if mended != keeps {
-						mended.errors.Store(new(map[string]string))
+				for i := range limits {
+					if i != keeps {
+						limits[i].Store(nil)
 					}
 				}
 				d.reach(client.Confirmed, keys...)
