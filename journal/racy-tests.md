@@ -10,7 +10,18 @@ No test was dropped, shortened, given more time or retried. Every change to a te
 |---|---|---|
 | `TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire` | The test's. A leader that reads the new file first warns, is [outvoted](bug-271-false-warnings.md) by the nodes that have yet to, and warns again when one has. The test read its stop in between. | It waits for the stop's `last_check`, and still fails at once if the stop leaves `waiting`. |
 | `deploy/alerts.test.ts` | The product's. A scrape made a chain's series of stops' waits, while another goroutine of that scrape read them. So a leader's first scrape could lack them. | None to that test. The store reads them after it has made them. Their unit test now registers them itself. |
+| `TestANodesOwnLimitFailsNoOrder`, under the detector | Starvation, which its rig invited. That posted each call of a batch alone to an instrumented go-ethereum, which compressed every reply. Endpoints were then too slow for `max_check_age`. It had [failed so before](ci-side-by-side.md#what-was-taken-back). | It uses the faulty providers' rig, which keeps batches whole and now asks for no compression. Its refusals, steps and demands are the same. See below. |
 | Any that stops a cluster and resumes it | A stopped cluster gave up its block of ports, and a new one took it with a chance of 1 in 512. Two dozen tests resume one in each run. | None to a test. A stopped cluster's block is kept for it: see below. |
+
+### A rig that starved itself
+
+| On four busy cores, under the detector | Cases that failed | Each took | The test's processor time |
+|---|---|---|---|
+| As it was, three at once, one run | 2 of 3 | 232 to 244 s | 274 s |
+| Batches kept whole, three at once, one run | 0 of 3 | 71 to 74 s | 116 s |
+| No compression either, two at once, ten runs | 0 of 30 | 6 to 21 s | Not measured |
+
+The other work on those cores differed from row to row, so the last row does not show what compression cost. It had a tenth of the second row's samples that name a function.
 
 ### Ports
 
@@ -35,11 +46,11 @@ A cluster that is killed leaves no such mark.
 
 ## Under stress
 
-Each of these ran on 12 cores that other work kept at a load of 50 to 130. Only `deploy/alerts.test.ts` failed, once. So these runs bound the rate of failures loosely, and do not show that one run in three has become rare.
+Each of these ran on 12 cores that other work kept at a load of 50 to 130. `deploy/alerts.test.ts` failed once, and so did the test of a node's own limits, in a run that was moved to four cores. So these runs bound the rate of failures loosely, and do not show that one run in three has become rare.
 
 | What | Runs |
 |---|---|
-| `./test` | One whole with the race detector, and one without |
+| `./test` | Two with the race detector, and one without |
 | `cmd/kestrel`, `devnet` and `bench`, with the detector | 1 |
 | The chaos scenarios, four at once | 1 |
 | The TypeScript tests | 2. In the first, four of the page's met a stale build of the client. |
