@@ -2,7 +2,7 @@
 
 **The problem.** About one run of CI in three failed on some test that passed the next time. Each failure was another test's.
 
-No test was dropped, shortened, given more time or retried. Every change to a test is listed here, for a second reader.
+No test was dropped, shortened or retried. One cluster's checks were given more time. Every change to a test is listed here, for a second reader.
 
 ## Seen to fail
 
@@ -11,6 +11,7 @@ No test was dropped, shortened, given more time or retried. Every change to a te
 | `TestASlipInTheAllowListHoldsStopsAndIsWarnedOfBeforeTheyFire` | The test's. A leader that reads the new file first warns, is [outvoted](bug-271-false-warnings.md) by the nodes that have yet to, and warns again when one has. The test read its stop in between. | It waits for the stop's `last_check`, and still fails at once if the stop leaves `waiting`. |
 | `deploy/alerts.test.ts` | The product's. A scrape made a chain's series of stops' waits, while another goroutine of that scrape read them. So a leader's first scrape could lack them. | None to that test. The store reads them after it has made them. Their unit test now registers them itself. |
 | `TestANodesOwnLimitFailsNoOrder`, under the detector | Starvation, which its rig invited. That posted each call of a batch alone to an instrumented go-ethereum, which compressed every reply. Endpoints were then too slow for `max_check_age`. It had [failed so before](ci-side-by-side.md#what-was-taken-back). | It uses the faulty providers' rig, which keeps batches whole and now asks for no compression. Its refusals, steps and demands are the same. See below. |
+| `TestGuardedStopsShareAPaidUpdate`, under the detector | The test's. Instrumented nodes took 350 to 480 ms to check and sign its 30 members, of the 500 that `max_check_age` allows. On a busy machine three checks came late, and the members then went alone, by a rule that version 7 has too. Each paid for an update. | **A setting changed:** its cluster has a `max_check_age` of 10 s. Its demands are the same. Beside four spinning processes on two cores, it failed 4 runs of 5 before, and none of 10 after. |
 | Any that stops a cluster and resumes it | A stopped cluster gave up its block of ports, and a new one took it with a chance of 1 in 512. Two dozen tests resume one in each run. | None to a test. A stopped cluster's block is kept for it: see below. |
 
 ### A rig that starved itself
@@ -22,6 +23,10 @@ No test was dropped, shortened, given more time or retried. Every change to a te
 | No compression either, two at once, ten runs | 0 of 30 | 6 to 21 s | Not measured |
 
 The other work on those cores differed from row to row, so the last row does not show what compression cost. It had a tenth of the second row's samples that name a function.
+
+### Late checks cost sharing
+
+That test's orders were split from 30 to 7 and then to 1, though by then a carrier of several might have been checked in time. Each pays for its own update, and the last was signed after 8 to 11 s. That is a cost of the product on a starved machine, and is not mended.
 
 ### Ports
 

@@ -42,6 +42,8 @@ func startWithPaidOracle(t *testing.T, guarded bool) (*cluster, *paidSource) {
 	server := httptest.NewServer(source)
 	t.Cleanup(server.Close)
 	return startCluster(t, devnet.Options{Layout: devnet.Layout{Guard: guarded}, Configure: func(f *config.File) {
+		// A carrier whose check comes late is rightly split. Instrumented nodes need most of the default for 30 members.
+		f.Tuning.MaxCheckAge = &config.Duration{Value: maxCheckAge}
 		oracle := config.Address(perps.PaidAddress)
 		f.Chains[0].Allow = append(f.Chains[0].Allow, config.AllowFile{To: oracle, MaxValue: fee})
 		f.Sources = []config.SourceFile{{Name: "prices", URL: server.URL, Updates: []config.UpdateFile{{To: oracle, Data: perps.UpdateFunction, Value: fee}}}}
