@@ -94,8 +94,6 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 			"it has not waited 25 s":        {2, 90, 0, 1, true, false},
 			"its trigger holds again":       {150, 250, 0, 1, true, false},
 			"its trigger held a moment ago": {2, 130, 120, 1, true, false},
-			"it held a second ago":          {2, 130, 126, 1, true, false},
-			"it holds as it is given up":    {2, 130, 130, 1, true, true},
 			"its trigger held long ago":     {2, 130, 20, 1, true, true},
 			"it held for 10 s, long ago":    {2, 170, 20, 40, true, false},
 			"the block that fired it stays": {2, 102, 2, 1, false, false},

@@ -57,7 +57,7 @@ func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 		return false
 	}
 	failedUntil := s.chain.blocks[removed].made
-	for at := removed; at <= s.chain.headAt(gaveUp-int64(j.Setup.MaxCheckAge)); at++ { // Its last check need not have seen a newer block.
+	for at := removed; at <= s.chain.headAt(gaveUp); at++ {
 		switch outdated := s.chain.blocks[at].outdated; {
 		case s.passes(at) == isFalse:
 			failedUntil = outdated

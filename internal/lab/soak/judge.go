@@ -21,8 +21,6 @@ const (
 	fetchLimit  = maxCheckAge / 2
 	// blockedFor is how long a call must block its lane before a no-op may replace it, less a block.
 	blockedFor = 23 * time.Second
-	// turn is how long miners must have left a call out before its no-op counts against it, less a block.
-	turn = 4750 * time.Millisecond
 	// deadline is that time for any call, whatever has kept it.
 	deadline = 38 * time.Second
 	// releaseUnfiredFor is that time in the last release's manual, for a stop whose trigger is false again. It holds until the upgrade ends.
@@ -510,12 +508,9 @@ func (c *court) blocked(t *tx) bool { return c.held(t) >= blockedFor }
 func (c *court) held(t *tx) time.Duration { return time.Duration(c.noops[t.slot] - c.signed[t.slot]) }
 
 // shunned reports whether a fault had miners ignore a call, and its lane was blocked for as long as it may be.
-// A first call that was kept back for most of that time must have been offered, and ignored, for the whole turn before its no-op.
 func (c *court) shunned(t *tx, f Fault) bool {
 	waited := time.Duration(c.noops[t.slot] - max(f.From, c.signed[slot{t.from, f.Nonce}]))
-	turnBegan := c.noops[t.slot] - int64(turn)
-	hadTurn := t.nonce == f.Nonce && c.blocked(t) && !t.unsent && f.From <= t.arrived && t.arrived <= turnBegan && c.noops[t.slot] <= f.To
-	return f.Shunned == t.from && f.Nonce <= t.nonce && t.nonce < f.Nonce+shunnedCalls && (waited >= blockedFor || hadTurn)
+	return f.Shunned == t.from && f.Nonce <= t.nonce && t.nonce < f.Nonce+shunnedCalls && waited >= blockedFor
 }
 
 // outlivedPrice reports whether a call's price had grown old when it got a no-op. One that was never sent must have been
@@ -532,7 +527,6 @@ func (c *court) lapsed(o *Order, from, to int64) bool {
 }
 
 // justLapsed reports whether a call's check failed on the head when it got its no-op, and had passed on one within failsFor.
-// A call behind a stuck nonce is not checked, so that time also runs from when it came to stand first.
 // It must also have had no chance to be mined: its check never passed for long while it was its lane's first.
 func (c *court) justLapsed(o *Order, t *tx) bool {
 	passes := func(b *block) bool { return (!o.isGated() || !b.gateLow) && !o.isRefused(b.fired, b.gateLow) }
@@ -544,8 +538,7 @@ func (c *court) justLapsed(o *Order, t *tx) bool {
 		}
 	}
 	heads := c.canonical[max(c.firstAfter(c.noops[t.slot]-int64(failsFor))-1, 0):end]
-	isNew := first > c.noops[t.slot]-int64(failsFor) || slices.ContainsFunc(heads, passes)
-	return chance <= resendTime && len(heads) > 0 && !passes(heads[len(heads)-1]) && isNew
+	return chance <= resendTime && len(heads) > 0 && !passes(heads[len(heads)-1]) && slices.ContainsFunc(heads, passes)
 }
 
 // keptBack reports whether a call's own checks kept it from being sent again for as long as it may block its lane. That takes

@@ -110,14 +110,6 @@ func (w *world) lapse(first, reverts, second int) {
 	w.sign(nil, 1, second, second+1)
 }
 
-// shunLate has miners shun a call from one second on. It reaches them in another, and gets a no-op in a third.
-func (w *world) shunLate(from, arrives, second int) {
-	o := w.replaced(plain, "unincludable", second)
-	o.Ends[0].Rearmed, o.CancelSent = true, at(55)
-	o.Ends = append(o.Ends, End{Try: 1, Reason: "cancelled", Seen: at(56)})
-	w.Faults[0].From, w.arrivals[0].At = at(from), at(arrives)
-}
-
 func (w *world) move(block int, wavePrice, guardPrice uint64) {
 	data := perps.SetPrices(wave, []uint64{wavePrice, guardPrice})
 	w.mined[block] = append(w.mined[block], history.Receipt{Tx: history.Tx{Raw: data, DataLen: len(data)}, Succeeded: true})
@@ -322,10 +314,9 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		}},
 		{"an old price whose tag has nothing unmined", "", func(w *world) { w.outwait(30, 6) }},
 		{"a fresh price that is called delayed", "untrue_reason", func(w *world) { w.outwait(6, 30) }},
-		{"a stop whose check has just failed as its time runs out", "", func(w *world) { w.lapse(22, 24, 30) }},
+		{"a stop whose check has just failed as its time runs out", "", func(w *world) { w.lapse(24, 25, 30) }},
 		{"one that could have been mined before", "untrue_reason", func(w *world) { w.lapse(20, 25, 30) }},
-		{"one whose check has long failed", "untrue_reason", func(w *world) { w.lapse(20, 20, 30) }},
-		{"but that has only just come to stand first", "", func(w *world) { w.lapse(24, 20, 30) }},
+		{"one whose check has long failed", "untrue_reason", func(w *world) { w.lapse(24, 20, 30) }},
 		{"one whose check still passes", "untrue_reason", func(w *world) { w.lapse(29, 31, 30) }},
 		{"one whose time has not run out", "untrue_reason", func(w *world) { w.lapse(14, 15, 20) }},
 		{"an old price that counts against its order", "untrue_reason", func(w *world) { w.replaced(pulled, "simulation_reverted", 12).Modern = true }},
@@ -337,10 +328,6 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 			w.keep()
 		}},
 		{"a second nonce that was never sent", "second_nonce", func(w *world) { w.sign(w.run(plain), 1, 5, 0); w.keep() }},
-		{"a call that is shunned for its last turn", "", func(w *world) { w.shunLate(24, 25, 30) }},
-		{"for less than a turn", "untrue_reason", func(w *world) { w.shunLate(24, 27, 30) }},
-		{"for a turn, before its time is up", "untrue_reason", func(w *world) { w.shunLate(14, 15, 20) }},
-		{"that miners could have taken before", "untrue_reason", func(w *world) { w.shunLate(24, 5, 30) }},
 		{"a call ahead of shunned ones", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 30); w.Faults[0].Nonce = 7 }},
 		{"a call behind shunned ones, with time to try it", "untrue_reason", func(w *world) { w.behindShunned(30) }},
 		{"a call behind shunned ones, late in the 60 s", "untrue_reason", func(w *world) { w.behindShunned(55) }},
