@@ -499,3 +499,4 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [770](bug-770-where-a-quota-went.md) | The plain soak fell behind its quotas |
 | [771](bug-771-a-lifted-quota.md) | A quota that is lifted in a backlog is outgrown slowly |
 | [772](bug-772-plain-orders-outrun-three-quotas.md) | Without gas limits, the plain soak needs more than its quotas |
+| [778](bug-778-disputed-noops-of-stops.md) | The judges dispute the time or the reason of some stops' no-ops |

@@ -290,30 +290,21 @@ A six-minute soak at 230063d3 passed both judges: `--mixed` from 713c57ee, with 
 
 ## The soaks of version 8's frozen code
 
-**Three of the six failed as run, and one still fails.** Each ran once at a4b84120, for 30 minutes on cores of its own. None lost or doubled an order. Every finding is of the reason for a try, and not for an order's end.
+**Three of the six failed.** Each ran once at a4b84120, for 30 minutes on cores of its own. None lost or doubled an order. Every finding is of the reason for a try, and not for an order's end.
 
-| Seed | Kind | Cores | Orders | Faults | Longest gap | Judge, as run | Audit, as run | With the rules below |
-|---|---|---|---|---|---|---|---|---|
-| 2685829775 | 3,000 a second, from 713c57ee | 18, borrowed | 5,290,112 | 409 | 50 s | **`untrue_reason` 4** | Passes | Passes |
-| 351104412 | Quotas and gas limits, from 713c57ee | 4 | 348,588 | 460 | 50 s | **`untrue_reason` 1** | Passes | Passes |
-| 3727483896 | The same | 6, borrowed | 346,270 | 423 | 50 s | Passes | **`untrue_reason` 11** | **`untrue_reason` 8** |
-| 1109 | `--mixed`, 300 a second | 4 | 522,050 | 426 | 50 s | Passes | Passes | |
-| 86668908 | `--guard`, quotas | 4 | 349,362 | 463 | 51 s | Passes | Passes | |
-| 1938062054, a new one | `--mixed`, from 713c57ee | 4 | 344,448 | 385 | 50 s | Passes | Passes | |
+| Seed | Kind | Cores | Orders | Faults | Longest gap | Judge | Audit |
+|---|---|---|---|---|---|---|---|
+| 2685829775 | 3,000 a second, from 713c57ee | 18, borrowed | 5,290,112 | 409 | 50 s | **`untrue_reason` 4** | Passes |
+| 351104412 | Quotas and gas limits, from 713c57ee | 4 | 348,588 | 460 | 50 s | **`untrue_reason` 1** | Passes |
+| 3727483896 | The same | 6, borrowed | 346,270 | 423 | 50 s | Passes | **`untrue_reason` 11** |
+| 1109 | `--mixed`, 300 a second | 4 | 522,050 | 426 | 50 s | Passes | Passes |
+| 86668908 | `--guard`, quotas | 4 | 349,362 | 463 | 51 s | Passes | Passes |
+| 1938062054, a new one | `--mixed`, from 713c57ee | 4 | 344,448 | 385 | 50 s | Passes | Passes |
 
 Both plain soaks behind quotas gave gas limits, as version 7's did. Their longest waits unsigned were 26 and 49 s, where that load had 185 s before. **Without gas limits the soak was not run again, and its failure stands** as [bug 772](bug-772-plain-orders-outrun-three-quotas.md).
 The large run's restore and recovery took 210 s. Almost a tenth of its orders were never saved, which is about the load of that time.
 
-**Three rules were widened after these runs.** Each had asked for more than the manual says, and each keeps planted violations on either side of its new limit. The product was not changed.
+All sixteen findings are [bug 778](bug-778-disputed-noops-of-stops.md), which has their traces. The judges of these runs already had the rule that was widened before the freeze, above.
 
-| Finds | The trace | The rule now |
-|---|---|---|
-| The large run's four | Blocked stops stood in one lane behind a stuck nonce, where no call is checked. They had reverted for 17 s when that cleared, and got their no-ops 4.8 s later, as `delayed`. | The judge's 7 s also run from when the call came to stand first. I had thought of this case before, and left it out since no run had shown it. |
-| 351104412's one | A reorg unfired a stop, so it was kept back for 20 s. It fired again just as miners began to shun its sender. It was sent four times in 5.2 s, and its try ended as `unincludable`. | The judge wanted 23 s of shunning. It now also takes the manual's whole turn, for a first call that has had its 25 s and was offered all through that turn. |
-| Three of 3727483896's, of which I traced one | An unfired stop's trigger held for one block, which came 16 ms before its no-op was signed. The no-op rested on the block before. | The audit leaves out blocks that are newer than a check may be old. |
-
-**The eight that still fail** are stops of one lane on Base's model. A reorg removed the block that fired them, and the base fee leapt from 0.02 gwei to 12, and rose to 19.5. The pool held them at a cap of 1 gwei, and their checks forbade a bump. They got no-ops after 25 s.
-The audit names five of them. The chain's log shows the same for all the nonces from 1249 to 1257.
-
-[The manual](../docs/mechanisms.md#the-clock) gives such a stop its no-op at 25 s, and `obstacle` does so on purpose. But the audit allows that only if no pool holds the call, and otherwise wants 38 s. It has a planted violation of just that, from [bug 437](bug-437-a-pooled-stop-behind-a-gap.md).
-So the two disagree, and I changed neither. Waiting 13 s more would hold up the lane for calls that could not be mined. The try costs its order no `rearm`, but a stop with `once` fails that much sooner.
+[The judge's old doubts around a restore](bug-479-early-noop-after-a-passing-failure.md#a-second-soak-with-a-log-of-each-early-no-op) came in none of these nine long runs, two of them at full size. They were never traced.
+One change to the product, d9b80222, came after the frozen code and has had no soak.

@@ -7,6 +7,7 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -21,6 +22,8 @@ type signedStop struct {
 	refires, unfires time.Duration
 	// staleFrom, unless zero, is when the pending nonce stops counting it. The pool holds it all along.
 	staleFrom time.Duration
+	// outbid has it stand first in a pool all along, under a base fee that stays above its cap.
+	outbid bool
 }
 
 // noopAfter plays the story until a turn after any call may be given up, and returns when the stop got its no-op, or zero.
@@ -29,7 +32,9 @@ func (s signedStop) noopAfter() time.Duration {
 	r.confirms = true
 	r.run(time.Second)
 	at := order.Nonce(1)
-	if s.pooled == 0 && s.staleFrom == 0 {
+	if s.outbid {
+		at = 0
+	} else if s.pooled == 0 && s.staleFrom == 0 {
 		r.node, at = r.answering(chain.NonceGap), 0
 	}
 	r.offer(2)
@@ -60,7 +65,7 @@ func (s signedStop) noopAfter() time.Duration {
 		} else if age < s.orphaned {
 			r.state.Progress.Unfired = []order.Nonce{at}
 		}
-		if r.head.BaseFee = base; s.pooled != 0 && age < 800*time.Millisecond {
+		if r.head.BaseFee = base; s.outbid || s.pooled != 0 && age < 800*time.Millisecond {
 			r.head.BaseFee = first.Fees.Cap + 1
 		}
 		if s.pooled != 0 && age > s.pooled && r.state.Lane.Mined == 0 {
@@ -94,5 +99,13 @@ func TestAStopWhoseTriggerIsFalseKeepsItsTryForAsLongAsAnyCall(t *testing.T) {
 	}
 	if got := (signedStop{orphaned: always}).noopAfter(); got == 0 || got > patience+s {
 		t.Errorf("an unfired stop that stood first got its no-op after %s, where 0 is never", got)
+	}
+}
+
+// The audit allows a call that a pool holds, and that is only outbid, no no-op before its deadline.
+func TestOpenBug778AnUnfiredStopThatAPoolHoldsKeepsItsTryUntilItsDeadline(t *testing.T) {
+	knownbug.Expect(t, 778, `its no-op came after 2[45]`)
+	if got := (signedStop{orphaned: time.Hour, outbid: true}).noopAfter(); got != 0 {
+		t.Errorf("its no-op came after %s", got)
 	}
 }
