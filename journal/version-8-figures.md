@@ -3,7 +3,7 @@
 These are all the runs behind [the manual's page](../docs/performance.md), which has the method. They are of 2027-01-10, and the code is a4b84120, unless a row names another. None was repeated or left out.
 Every audit was clean, no order was lost, and no node exited. Times are milliseconds. *Declared* is `reverts_without_gas`, which is not the default.
 
-The seeds were new: J is 317695526; K is 10308303; L is 2464348226; M is 66450747; N is 1339484782; P is 4239298891.
+The seeds were new: J is 317695526; K is 10308303; L is 2464348226; M is 66450747; N is 1339484782; P is 4239298891; Q is 3996032373; R is 4021320172; S is 3933587639.
 
 ## R2
 
@@ -152,3 +152,75 @@ Round P still counts. It shows that at 30,000 orders a second there is no slack 
 | `T2` | M | 14.7 | 369 | 5 | 8.12 | 895 | 405 | 0.046 |
 | | N | 14 | 349 | 4.7 | 8.18 | 951 | 376 | 0.066 |
 | | P | 39.8 | 1188 | 6.44 | 7.94 | 694 | 1253 | 0.03 |
+
+## The other cases
+
+Five to seven runs went side by side. Each had six cores, or four in `R5` and `R6`. The host withheld 7, 9 and 101 s of CPU from the three rounds. 713c57ee ran in turn with version 8 in `R1` and `R7`.
+`R1` had 4,000 orders, `R3` had 50,000 resting stops and not the million, and `R5`'s loads lasted 30 s.
+
+| Run | Seed | p99 | Floor | Calls an order | Share of the rate | Ideal |
+|---|---|---|---|---|---|---|
+| `r1-direct`, Base | Q | 73002 | 7300 | 14.7 | 0.617 | 6800 |
+| | R | 72407 | 7300 | 14.4 | 0.623 | 6800 |
+| | S | 75006 | 6900 | 15.4 | 0.608 | 6400 |
+| `r1-direct`, Base, 713c57ee | Q | 87806 | 7300 | 18 | 0.519 | 6800 |
+| | R | 87404 | 7300 | 17.3 | 0.522 | 6800 |
+| | S | 81202 | 6900 | 16.5 | 0.561 | 6400 |
+
+`R7` and `W2` are on Aave and anvil. `W2`'s orders are enforced, and its p99 is of first liquidations. The blocks between later ones were not kept.
+
+| Run | Seed | p99 | Floor | Calls an order | Gas an order | All liquidations | Their floor |
+|---|---|---|---|---|---|---|---|
+| `R7` | Q | 48021 | 40500 | 0.58 | 150145 | | |
+| | R | 48061 | 40500 | 0.58 | 150098 | | |
+| | S | 48065 | 40500 | 0.58 | 150146 | | |
+| `R7`, enforced | Q | 40093 | 34500 | 0.55 | 127928 | | |
+| | R | 40058 | 34500 | 0.55 | 127927 | | |
+| | S | 40039 | 34500 | 0.55 | 127911 | | |
+| `R7`, 713c57ee | Q | 52083 | 42500 | 3.82 | 153373 | | |
+| | R | 60082 | 42500 | 3.96 | 153578 | | |
+| | S | 50059 | 42500 | 3.92 | 153426 | | |
+| `W2` | Q | 42065 | 34500 | 0.8 | 128366 | 80053 | 70500 |
+| | R | 40137 | 34500 | 0.83 | 128367 | 80080 | 70500 |
+| | S | 40093 | 34500 | 0.81 | 128416 | 80074 | 70500 |
+
+| Run | Seed | p99 | Floor | Calls an order | Refusals | New orders' p99 | The first 500 come back | Late by | The second 500 | Late by |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `r8-before`, Base | Q | 18636 | 10700 | 0.436 | 0 | 17678 | 2263 | -837 | 5217 | -5883 |
+| | R | 18074 | 10700 | 0.4 | 0 | 17582 | 2012 | -1088 | 5012 | -6088 |
+| | S | 18644 | 10300 | 0.377 | 0 | 17875 | 1825 | -1275 | 4816 | -6284 |
+| `r8-with`, Base | Q | 27455 | 10700 | 0.584 | 0 | 21902 | 2429 | -671 | 4619 | -6481 |
+| | R | 28639 | 10700 | 0.561 | 0 | 24062 | 2013 | -1087 | 4812 | -6288 |
+| | S | 29267 | 10300 | 0.493 | 0 | 22374 | 1836 | -1264 | 4412 | -6688 |
+
+**`R8` is slower than [an earlier build with a cheaper check](cascade-figures.md#the-other-cases),** which took 11.5 and 20.5 s. The first part now misses 1.2 times any `R2` above. That was not traced, and `R8` did not run declared.
+
+| Run | Seed | p99 | Floor | Calls an order | Calls a second at rest | First sent | Positions due | Drifting one due | Due to block | Late by | Accepted |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `r3-guarded`, Base | Q | 2226 | 1300 | 1.21 | 31.3 | 508 | 400 | 4551 | 1885 | 385 | 40000 |
+| | R | 2226 | 1300 | 1.21 | 31 | 495 | 398 | 2760 | 1829 | 329 | 40000 |
+| | S | 2826 | 1300 | 1 | 30.8 | 725 | 710 | 4177 | 2116 | 616 | 40000 |
+| `r3-book`, Base | Q | 19403 | 1700 | 21.5 | 46.1 | 781 | 442 | 1544 | 18961 | 17461 | 40000 |
+| | R | 20202 | 1700 | 21.7 | 52.8 | 1936 | 446 | 1529 | 19756 | 18256 | 40000 |
+| | S | 23002 | 1700 | 23.1 | 49.9 | 796 | 511 | 3751 | 22490 | 20990 | 40000 |
+
+| Run | Seed | p99 | Floor | Calls an order | A true trigger's ratio, or the block to the send |
+|---|---|---|---|---|---|
+| `r5-calm`, Base | Q | 541 | 698 | 18.4 | |
+| | R | 606 | 698 | 17.2 | |
+| | S | 514 | 695 | 17.2 | |
+| `r5-guarded`, Base | Q | 560 | 696 | 2.8 | |
+| | R | 572 | 700 | 2.91 | |
+| | S | 513 | 692 | 2.88 | |
+| `r5-trigger`, Base | Q | 641 | 698 | 18.5 | 1.23 |
+| | R | 801 | 698 | 19.1 | 1.15 |
+| | S | 793 | 696 | 18.9 | 1.25 |
+| `r5-stop`, Base | Q | 402 | 700 | 122 | 221 |
+| | R | 602 | 700 | 184 | 219 |
+| | S | 402 | 700 | 124 | 222 |
+
+| Run | Seed | p99 | Floor | Calls an order | Leaving the lane | Left late | Blocks until armed | Stuck orders |
+|---|---|---|---|---|---|---|---|---|
+| `R6`, Base | Q | 1477 | 677 | 15.8 | 1252 | 0 | 2 | 2 |
+| | R | 1060 | 695 | 14.9 | 1318 | 0 | 3 | 1 |
+| | S | 1259 | 697 | 15.1 | 1177 | 0 | 4 | 1 |
