@@ -95,8 +95,8 @@ Three of its alarms were its own. Each rule was corrected, and the same record j
 | Check | Commit | Result |
 |---|---|---|
 | An upgrade from 713c57ee rolls under load | a4b84120, d9b80222 | Passed by [the manual's steps](../docs/upgrade.md), with nodes in a random order, four of them taken back and forward again, and the chains' faults on. At the last raise 68 plain and 134 guarded orders had tries open. `doctor` failed only while an endpoint was at fault, and `upgrade` refused while one node was old. |
-| Data of formats 1 to 7 opens whole | a4b84120 | Passed. A build of each version made 180 orders, ended, resting, queued and signed. Each kept its terms and end, answered a repeat with 200, and traded once if it should. |
-| Backups of formats 3 to 7 restore whole | a4b84120 | Passed, with the same orders and a recovery. Versions 1 and 2 had no backup. From 3 to 5, the 58 to 64 calls that were signed and unmined failed as `fenced`, with no trade. The tester had expected trades, but [such a call has no second try](../docs/upgrade.md#from-version-6-or-older). |
+| Data of formats 1 to 7 opens whole | a4b84120, d9b80222 | Passed. A build of each version made 180 orders, ended, resting, queued and signed. Each kept its terms and end, answered a repeat with 200, and traded once if it should. |
+| Backups of formats 3 to 7 restore whole | a4b84120, d9b80222 | Passed, with the same orders and a recovery. Versions 1 and 2 had no backup. From 3 to 5, the 53 to 64 calls that were signed and unmined failed as `fenced`, with no trade. The tester had expected trades, but [such a call has no second try](../docs/upgrade.md#from-version-6-or-older). |
 | The examples of 713c57ee run | d9b80222 | All eight pass with their own client, and seven with the new one. `script.ts` runs its job twice, and is refused the second time, as the changelog says. |
 | The README's commands, in a fresh clone | d9b80222 | The demo passes. The tests were only seen to start, and were stopped after three packages had passed. |
 | The installed binary runs the demo | d9b80222 | Passed, with the checkout moved away |
