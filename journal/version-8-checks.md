@@ -15,7 +15,7 @@ This page is of 2027-01-10. The code was frozen at a4b84120, and only [bug 824's
 [Performance](../docs/performance.md) has the figures, and [their page](version-8-figures.md) every run.
 
 - **At default settings the cascade misses its main targets.** `R2`, `R4` and `R9` on Base, and `R2` on Nitro, are [bound by the providers' gas](gas-of-a-check.md). With [`reverts_without_gas`](declared-reverts.md) their waits meet them, and with `enforced` too the wait is about half the ideal's.
-- `R2` on Ethereum is no quicker than in version 7. `R4`'s urgent orders miss with or without those settings.
+- `R2` on Ethereum is no quicker than in version 7. `R4`'s urgent orders miss with or without those settings. `R7` misses, and so does `R8` if its crowd fired before.
 - Plain orders miss nearly everywhere: `R1`, `T1` and `T10` among them. The first release is still the quickest with those on a chain with room.
 - `H3` takes [157 bytes for a key of 40](retention.md), for 100, and `H4` grew 1.116 times, for 1.1. `H1` and `H2` [ran at 25 and 30 million keys](catching-up.md), and nothing at 100 million.
 - [CI](ci-side-by-side.md) does not fit in 15 minutes. The manual has [about 45,000 words](manual.md), for 38,000.
@@ -25,7 +25,7 @@ This page is of 2027-01-10. The code was frozen at a4b84120, and only [bug 824's
 | Check | Result |
 |---|---|
 | [Six soaks](soak.md#the-soaks-of-version-8s-frozen-code) of 30 minutes, with 7.2 million orders | **Three fail,** as above. They ran before bug 824's fix. |
-| [An independent record](version-8-promises.md), checked against each promise | See its page. |
+| [An independent record](version-8-promises.md), checked against each promise | No violation in nine runs with 43,000 keys and 1,900 faults, three of them on the final code. One of its own rules was loosened after a run. It tried no partitions, and at most 80 orders a second. |
 | Data of formats 1 to 7, and backups of 3 to 7, made by those builds | They open whole. Formats 1 and 2 had no backup. |
 | An upgrade from 713c57ee under load, with plain and guarded tries open | Passes |
 | That release's examples | They run, but for the script that the changelog names. |
