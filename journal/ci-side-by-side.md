@@ -46,4 +46,6 @@ An instrumented process sleeps for a second before it exits: `kestrel --version`
 Without the sleep, 58 tests took a median of 4.8 s less each, in one run of each on a busy machine. The detector loses only races that would begin after a process has called exit.
 The plain tests of `cmd/kestrel`, `devnet` and `bench` now follow those clusters, and not the TypeScript tests. No more clusters run at once than before.
 
+All of CI then passed once, at b7144cfc, in **24 minutes** with a warm cache of builds: 68 s to install and tidy, 236 s busy, 752 s waiting and 378 s for the plain tests. The run before it, on 16 cores beside four soaks, failed [one test](racy-tests.md).
+
 **Left to try.** The processors were 70 to 85% busy, with up to 30% in the kernel, and dozens of threads waited for the disk. Find whether it is the shared disk's syncs that starve the clusters, and give each group of tests cores of its own.
