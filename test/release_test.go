@@ -40,7 +40,7 @@ func releasedData(format int) string {
 }
 
 // lastReleased is the newest format that has such a file.
-const lastReleased = 7
+const lastReleased = 8
 
 var makeReleasedData = flag.Bool("make-released-data", false, "overwrite "+releasedData(ledger.Format))
 
