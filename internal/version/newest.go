@@ -3,4 +3,4 @@
 package version
 
 // Newest is the highest version that this build can follow.
-const Newest = 8
+const Newest = 9

@@ -86,7 +86,7 @@ func TestWhatReplicasAgreeOnChangesOnlyWithTheVersion(t *testing.T) {
 	now := slices.Concat(constants("ledger", "."), constants("subject", "subject"), constants("order", "../../order"), constants("wire", "../../wire"), []string{
 		sampleChecksum(t, 3, "the sample's checksum"), sampleChecksum(t, 4, "the sample's checksum at version 4"),
 		sampleChecksum(t, 5, "the sample's checksum at version 5"), sampleChecksum(t, 6, "the sample's checksum at version 6"),
-		sampleChecksum(t, 7, "the sample's checksum at version 7"),
+		sampleChecksum(t, 7, "the sample's checksum at version 7"), sampleChecksum(t, 8, "the sample's checksum at version 8"),
 	})
 	slices.Sort(now)
 	own := fmt.Sprintf("testdata/constants-%d.txt", ledger.Format)
