@@ -335,7 +335,7 @@ func (s *store) Lead(term uint64) {
 		}
 	}
 	cfg.MarkSecret, cfg.Founded = &clusterSecret, s.core.Status().Founded
-	cfg.NamedOnly, cfg.Legacy = w.namedOnly, s.legacy
+	cfg.NamedOnly, cfg.Legacy, cfg.Limits = w.namedOnly, s.legacy, w.limits
 	if w.policy.HasGuard() || w.treasury != nil {
 		cfg.Policy = func(chainID uint64) *policy.Rules { return s.rules(chainID, &w.policy) }
 	}
@@ -377,6 +377,7 @@ func (s *store) Propose(command *ledger.Command) {
 	}
 	s.w.acceptGenesisNonces(command)
 	s.w.checker.proposed(command)
+	s.w.auditEntry(command)
 	s.with(func(c *consensus.Core) { _ = c.Propose(s.term, ledger.Encode(command)) }) // After an error, Follow ends the term.
 	if slices.ContainsFunc(command.Ops, func(op ledger.Op) bool { return op.Journal != nil }) {
 		s.reach(afterPropose, func() {})

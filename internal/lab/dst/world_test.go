@@ -19,6 +19,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
+	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 )
 
 // rates are the chances and the longest usual delays of everyday trouble.
@@ -130,6 +131,8 @@ type world struct {
 	// partSizes are taken in turn by a chain's followers, so that one cuts a block otherwise than the last.
 	partSizes []int
 	tuning    config.Tuning
+	// limits, unless zero, are every leader's.
+	limits schedule.Limits
 	// signerPolicy is stricter than the executors' policy, as after a change that only signers have.
 	policy, signerPolicy policy.Rules
 	// tradesForbidden means that it has at some time refused every trade.

@@ -21,7 +21,7 @@ type early struct {
 
 // queueEarly returns a ticket, or nil, for each submission.
 func (l *Leader) queueEarly(submissions []ledger.Submission) []*schedule.Ticket {
-	if p := &l.proposals; p.pendingBytes >= maxProposalBytes || p.took > l.cfg.Tuning.MaxCheckAge/earlyShare {
+	if p := &l.proposals; p.pendingBytes >= l.cfg.Limits.Bytes || p.took > l.cfg.Tuning.MaxCheckAge/earlyShare {
 		return nil
 	}
 	tickets := make([]*schedule.Ticket, len(submissions))

@@ -11,6 +11,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ type Config struct {
 	Tuning    config.Tuning
 	// MaxBytes, unless zero, replaces the bound on the memory that orders take.
 	MaxBytes int
+	// Limits, unless zero, replace the usual ones.
+	Limits schedule.Limits
 	// Cold means that this process has applied no live leader's command, so every store may have restarted.
 	Cold bool
 	// Founded means that it has run since the log was empty, so that no entry is from before a restart.
@@ -186,6 +189,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	if cfg.Founded && len(state.Lanes()) > 0 { // The first leader was deposed before anyone applied its entries.
 		cfg.Cold = false
 	}
+	cfg.Limits = cmp.Or(cfg.Limits, schedule.UsualLimits)
 	l := &Leader{
 		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic, agreedAt: now.Monotonic,
 		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{}, queuedValues: queuedValues{},
@@ -199,6 +203,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 		l.noteQueuedValue(ledger.Change{New: o})
 	}
 	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, queued, now)
+	l.schedule.Limit(cfg.Limits)
 	l.schedule.AwaitAnswers(runAnswers{l})
 	l.trackLanes()
 	l.trackWatches()

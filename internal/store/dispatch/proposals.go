@@ -22,9 +22,7 @@ const (
 	// proposalInterval is the least time between log entries, while they are frequent. Each costs every
 	// voter a wake-up and an fsync, whatever its size.
 	proposalInterval = 2 * time.Millisecond
-	// maxProposalBytes is the size past which an entry takes no more operations.
-	maxProposalBytes = 1 << 20
-	// maxRequestBytes is the same for clients' requests. Accepted orders wait for every entry in flight, and
+	// maxRequestBytes is the size past which an entry takes no more of clients' requests. Accepted orders wait for every entry in flight, and
 	// their checks age meanwhile, so a flood of new ones must wait outside the log.
 	maxRequestBytes = 192 << 10
 	// An entry takes pacedBytes of blocks, which is about one full part, and a share of its other bytes
@@ -59,6 +57,7 @@ type proposals struct {
 
 type entry struct {
 	proposals []proposal
+	size      int
 	sentAt    time.Duration
 }
 
@@ -83,10 +82,25 @@ func (l *Leader) proposeRequest(op ledger.Op, then func(ledger.Outcome)) {
 
 func (l *Leader) enqueue(list *[]proposal, op ledger.Op, early []*schedule.Ticket, then func(ledger.Outcome)) {
 	size := op.Msgsize()
+	if size > l.cfg.Limits.Bytes {
+		if parts := inParts(op, l.cfg.Limits.Bytes); len(parts) > 1 {
+			then = afterParts(len(parts), then)
+			for _, part := range parts {
+				l.enqueue(list, part, nil, then)
+			}
+			return
+		}
+	}
+	if size > maxEntryBytes {
+		l.enqueue(list, ledger.Op{}, nil, func(ledger.Outcome) { then(ledger.Outcome{Refusal: errTooLarge}) })
+		return
+	}
 	*list = append(*list, proposal{op, size, l.now.Monotonic, then, early})
 	l.proposals.pendingBytes += size
 	l.proposals.hurried = l.proposals.hurried || !l.mayLinger(&op)
 }
+
+func (l *Leader) requestBytes() int { return min(maxRequestBytes, l.cfg.Limits.Bytes) }
 
 // proposePaced queues an operation that may be spread out with its like.
 func (l *Leader) proposePaced(op ledger.Op, then func(ledger.Outcome)) {
@@ -108,7 +122,7 @@ func (l *Leader) tooBusyFor(r *wire.Request) bool {
 // sendProposal proposes what it can, and returns when it could next.
 func (l *Leader) sendProposal() time.Duration {
 	p := &l.proposals
-	for p.pendingBytes >= maxRequestBytes && len(p.inFlight) < MaxProposalsInFlight {
+	for p.pendingBytes >= l.requestBytes() && len(p.inFlight) < MaxProposalsInFlight {
 		l.sendCommand()
 	}
 	// An entry in flight may do what is due.
@@ -131,7 +145,7 @@ func (l *Leader) sendCommand() {
 	p := &l.proposals
 	sent := entry{sentAt: l.now.Monotonic}
 	waiting := len(p.requests)
-	size := sent.take(&p.urgent, maxProposalBytes) + sent.take(&p.requests, maxRequestBytes)
+	size := sent.take(&p.urgent, l.cfg.Limits.Bytes) + sent.take(&p.requests, l.requestBytes())
 	p.noteEntry(waiting, len(p.urgent)+len(p.requests), sent.sentAt)
 	sent.take(&p.paced, pacedBytes+size/pacedShare)
 	p.standing = p.standing && len(p.requests) > 0
@@ -148,9 +162,12 @@ func (l *Leader) sendCommand() {
 
 // take moves the start of a list into the entry, and returns its size.
 func (e *entry) take(list *[]proposal, limit int) (size int) {
-	taken := takeBytes(*list, limit, func(p proposal) int { size += p.size; return p.size })
-	e.proposals = append(e.proposals, taken...)
-	*list = slices.Delete(*list, 0, len(taken))
+	count := 0
+	for ; count < len(*list) && size < limit && e.size+size+(*list)[count].size <= maxEntryBytes; count++ {
+		size += (*list)[count].size
+	}
+	e.proposals, e.size = append(e.proposals, (*list)[:count]...), e.size+size
+	*list = slices.Delete(*list, 0, count)
 	return size
 }
 

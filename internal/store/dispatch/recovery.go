@@ -97,6 +97,9 @@ func (l *Leader) stepRecovery(s *session, r *wire.Request) {
 	l.lengthenFences(&step)
 	barred := l.barLaneless(&step)
 	l.proposeRequest(ledger.Op{Recover: &step}, func(out ledger.Outcome) {
+		if out.Refusal != nil {
+			out.Recovery = &wire.Recovery{Refused: out.Refusal.Error()}
+		}
 		l.streamChains()
 		view := l.ledger.Recovery(step.Lanes)
 		if step.HeldPrefix != "" {

@@ -81,7 +81,7 @@ func (l *Leader) cancel(s *session, r *wire.Request) {
 func (l *Leader) submit(s *session, r *wire.Request, submissions []ledger.Submission) {
 	var results []wire.Result
 	for len(submissions) > 0 {
-		part := takeBytes(submissions, maxRequestBytes, func(s ledger.Submission) int { return s.Msgsize() })
+		part := takeBytes(submissions, l.requestBytes(), func(s ledger.Submission) int { return s.Msgsize() })
 		submissions = submissions[len(part):]
 		l.enqueue(&l.proposals.requests, ledger.Op{Submit: part, By: r.By, Generation: r.Generation}, l.queueEarly(part), func(out ledger.Outcome) {
 			if results = append(results, out.Results...); len(results) == len(r.Submit) {
@@ -113,7 +113,7 @@ func (l *Leader) admit(in []wire.Submission, token string) (out []ledger.Submiss
 		if out[i].Refusal != 0 {
 			continue
 		}
-		if out[i].Refusal = l.room(submission.Spec, token); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
+		if out[i].Refusal = l.room(out[i].Spec, token); out[i].Refusal != 0 && l.ledger.Order(submission.Spec.Key) == nil {
 			refused = append(refused, wire.Result{Status: out[i].Refusal})
 		}
 	}

@@ -1,6 +1,8 @@
 package schedule
 
 import (
+	"slices"
+
 	"github.com/kestrel-perps/kestrel/internal/chain/evidence"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -14,6 +16,8 @@ import (
 type doom struct {
 	*order.Doom
 	block uint64
+	// listedBy are the orders under which the scheduler's doomed has its ticket.
+	listedBy []order.ID
 }
 
 // undone reports whether a change takes an order out of the block that it was in.
@@ -32,13 +36,14 @@ func (s *Scheduler) mayUndoFailure(t *Ticket, item *wire.Item, verdict *wire.Ver
 
 func (s *Scheduler) condemn(t *Ticket, verdict *wire.Verdict, before []order.Predecessor, r *rulings) {
 	d := &order.Doom{Failure: verdict.Failure, After: before}
-	s.sentence(t, &doom{d, verdict.Block})
+	s.sentence(t, &doom{Doom: d, block: verdict.Block})
 	r.add(t, verdict.Block, order.Failure{Detail: "its check has failed, and it ends once the earlier orders of its tag are final: " + verdict.Failure.Detail}).Doom = d
 }
 
 // sentence keeps a ticket out of its line, and has its doom weighed.
 func (s *Scheduler) sentence(t *Ticket, d *doom) {
-	s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic, doom: d})
+	s.sleep(t, nap{reason: wire.ForSibling, until: never, doom: d})
+	s.sentenced.Set(t)
 }
 
 // reviewDoomed takes a change of an order, and has the dooms that rest on it weighed.
@@ -46,12 +51,34 @@ func (s *Scheduler) reviewDoomed(old, o *order.Order) {
 	if len(s.doomed) == 0 || old.Inclusion == o.Inclusion && !o.Ended() && o.State != order.Waiting {
 		return
 	}
-	for _, t := range s.doomed[o.ID] {
+	s.later(s.doomed[o.ID], func(t *Ticket) {
 		if d := t.nap.doom; d != nil {
-			s.sentence(t, d)
+			d.listedBy = slices.DeleteFunc(d.listedBy, func(id order.ID) bool { return id == o.ID })
+			s.sentenced.Set(t)
+		}
+	})
+	delete(s.doomed, o.ID)
+}
+
+// weighDooms makes an entry's worth of rulings at a time, so that signed calls and clients' requests pass between them.
+func (s *Scheduler) weighDooms() {
+	var r rulings
+	for left, size := s.limits.Orders, 0; left > 0 && size < s.limits.Bytes && !s.weighing && s.sentenced.Len() > 0; left-- {
+		t, _ := s.sentenced.PopMin()
+		if s.weighDoom(t, &r); t.state == ruled {
+			size += r.list[len(r.list)-1].Msgsize()
 		}
 	}
-	delete(s.doomed, o.ID)
+	if len(r.list) == 0 {
+		return
+	}
+	s.weighing = true
+	s.host.Rule(r.list, func() {
+		s.weighing = false
+		for _, t := range r.tickets {
+			s.enter(t, ready) // It is gone unless the order is still queued.
+		}
+	})
 }
 
 func (s *Scheduler) weighDoom(t *Ticket, r *rulings) {
@@ -64,9 +91,10 @@ func (s *Scheduler) weighDoom(t *Ticket, r *rulings) {
 		s.rule(t, &wire.Verdict{Block: d.block, Failure: d.Failure}, r)
 	default:
 		for _, id := range awaited {
-			s.doomed[id] = append(s.doomed[id], t)
+			if !slices.Contains(d.listedBy, id) {
+				s.doomed[id], d.listedBy = append(s.doomed[id], t), append(d.listedBy, id)
+			}
 		}
-		s.sleep(t, nap{reason: wire.ForSibling, until: never, doom: d})
 	}
 }
 

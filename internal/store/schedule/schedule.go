@@ -65,6 +65,7 @@ type Host interface {
 // Scheduler holds every queued order of a shard, for one term.
 type Scheduler struct {
 	tuning config.Tuning
+	limits Limits
 	shards int
 	ledger Ledger
 	host   Host
@@ -76,6 +77,10 @@ type Scheduler struct {
 	groups  map[string]*group
 	// doomed lists the tickets that end once an order is final, and some that no longer do.
 	doomed map[order.ID][]*Ticket
+	// sentenced holds those whose dooms are to be weighed. weighing means that the last rulings on such have yet to be applied.
+	sentenced *tickets
+	weighing  bool
+	chores    []chore
 	// aliases and batches count those given out.
 	aliases order.ID
 	batches uint64
@@ -92,9 +97,9 @@ type Scheduler struct {
 // New begins a term with the ledger's queued orders, which keep their ages.
 func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*order.Order, now Clock) *Scheduler {
 	s := &Scheduler{
-		tuning: tuning, shards: shards, ledger: state, host: host, now: now, began: now.Wall,
+		tuning: tuning, limits: UsualLimits, shards: shards, ledger: state, host: host, now: now, began: now.Wall,
 		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{}, doomed: map[order.ID][]*Ticket{},
-		asleep: ledger.NewTree(by(func(t *Ticket) time.Duration { return t.nap.until })),
+		asleep: ledger.NewTree(by(func(t *Ticket) time.Duration { return t.nap.until })), sentenced: ledger.NewTree((*Ticket).older),
 	}
 	// An order from before version 4 has no date, and is older than any that has.
 	slices.SortStableFunc(queued, func(a, b *order.Order) int { return cmp.Compare(a.DueAt, b.DueAt) })
@@ -121,7 +126,7 @@ func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Tic
 		t.failures = evidence.Resumed(check.RefusedSince, s.now.Monotonic, s.now.Wall)
 	}
 	if check != nil && check.Doom != nil {
-		s.sentence(t, &doom{check.Doom, check.Block})
+		s.sentence(t, &doom{Doom: check.Doom, block: check.Block})
 	} else {
 		s.enter(t, ready)
 	}

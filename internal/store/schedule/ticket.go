@@ -160,7 +160,7 @@ type nap struct {
 	sources, ids string
 	// answerLine, if set, holds it or counts it.
 	answerLine *answerLine
-	// doom, if set, is weighed when the nap ends.
+	// doom, if set, is weighed again whenever an order that it rests on changes.
 	doom *doom
 }
 
@@ -217,6 +217,9 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		c.standby.tickets.Delete(t)
 		if t.nap.failing != (failingPlace{}) {
 			c.failing.waiting.Delete(t)
+		}
+		if t.nap.doom != nil {
+			s.sentenced.Delete(t)
 		}
 		t.nap.answerLine.leave(t)
 		c.sleeping[t.nap.reason]--
@@ -280,24 +283,32 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.reseat(t)
 }
 
-// Wake readies the sleepers whose time has come, and returns the next one's.
+// Wake does a step's part of the chores, readies the sleepers whose time has come, and returns when it must next be called.
 func (s *Scheduler) Wake(now Clock) time.Duration {
 	s.now = now
-	var r rulings
-	defer s.proposeRulings(&r)
-	for t, ok := s.asleep.Min(); ok; t, ok = s.asleep.Min() {
-		switch only := t.nap.lane; {
-		case t.nap.until > now.Monotonic:
+	s.doChores()
+	s.weighDooms()
+	next := s.wakeSleepers()
+	if len(s.chores) > 0 || s.sentenced.Len() > 0 && !s.weighing {
+		return now.Monotonic
+	}
+	return next
+}
+
+func (s *Scheduler) wakeSleepers() (next time.Duration) {
+	for range s.limits.Orders {
+		switch t := first(s.asleep); {
+		case t == nil:
+			return never
+		case t.nap.until > s.now.Monotonic:
 			return t.nap.until
-		case t.nap.doom != nil:
-			s.weighDoom(t, &r)
-		case only != nil && s.stillTied(t, only):
-			s.tie(t, only)
+		case t.nap.lane != nil && s.stillTied(t, t.nap.lane):
+			s.tie(t, t.nap.lane)
 		default:
 			s.enter(t, ready)
 		}
 	}
-	return never
+	return s.now.Monotonic
 }
 
 // wakeForBlock readies the sleepers that waited for the chain's newest block, or for its price.
