@@ -40,14 +40,34 @@ func WhyUpdateFailed(update *order.Update, record *contracts.Result) string {
 func Feeds(queries []Query) (feeds []order.Feed) {
 	var listed map[order.Feed]bool
 	for i := range queries {
-		if feed := queries[i].Append; feed != nil && !listed[*feed] {
+		for feed := range queries[i].feeds {
 			if listed == nil {
 				listed = map[order.Feed]bool{}
 			}
-			listed[*feed], feeds = true, append(feeds, *feed)
+			if !listed[feed] {
+				listed[feed], feeds = true, append(feeds, feed)
+			}
 		}
 	}
 	return feeds
+}
+
+func (q *Query) feeds(yield func(order.Feed) bool) {
+	if q.Append != nil && !yield(*q.Append) {
+		return
+	}
+	for i := range q.Supplies {
+		if !yield(q.Supplies[i].Feed) {
+			return
+		}
+	}
+}
+
+// Behind has the query follow the updates of some feeds.
+func (q *Query) Behind(feeds ...order.Feed) {
+	for _, feed := range feeds {
+		q.Supplies = append(q.Supplies, order.Supply{Feed: feed})
+	}
 }
 
 // Complete returns what to ask the nodes once the queries' feeds are fetched, and how to turn those answers
@@ -58,6 +78,9 @@ func Complete(queries []Query, fetched map[order.Feed]Fetched) (asked []Query, m
 		var got Fetched
 		if query.Append != nil {
 			got = fetched[*query.Append]
+		}
+		for _, supply := range query.Supplies {
+			got.Err = cmp.Or(got.Err, fetched[supply.Feed].Err)
 		}
 		switch {
 		case got.Err != nil:
@@ -78,7 +101,7 @@ func Complete(queries []Query, fetched map[order.Feed]Fetched) (asked []Query, m
 				*answer, told = told[0], told[1:]
 			}
 			if answers[i].UpdateFailed {
-				answers[i] = Answer{FromSource: true, Detail: UpdateRefuses(*queries[i].Append, answers[i].Detail)}
+				answers[i] = Answer{FromSource: true, Detail: answers[i].Detail}
 			}
 		}
 		return answers
@@ -90,6 +113,10 @@ func (q *Query) completed(fetched map[order.Feed]Fetched) Query {
 	if q.Append != nil {
 		whole.Call, whole.Append = q.Call.Extended(fetched[*q.Append].Data), nil
 		whole.Appended = len(whole.Call.Data) - len(q.Call.Data)
+	}
+	whole.Supplies = slices.Clone(q.Supplies)
+	for i := range whole.Supplies {
+		whole.Supplies[i].Data = fetched[q.Supplies[i].Feed].Data
 	}
 	if q.Series != nil {
 		whole.Series = new(*q.Series)

@@ -133,11 +133,10 @@ type Query struct {
 	Append *order.Feed
 	// Appended is how many bytes of Call.Data came so.
 	Appended int
-	// Updated means that a view is a guarded order's trigger. Update, unless nil, then runs before it with the same bytes.
+	// Supplies are the feeds whose updates run before a guarded order's view. Whoever has the rules adds each one's Update, and Complete its Data.
 	// The lens stands in for Guard meanwhile, since an oracle may take updates only from that address. A Codeless names Guard if it asks about that.
-	Updated bool
-	Update  *order.Update
-	Guard   common.Address
+	Supplies []order.Supply
+	Guard    common.Address
 	// Turn, unless zero, has one endpoint alone read a trigger, and the next number another. It is the same throughout a batch.
 	Turn int
 	// Carrier means that a Call goes to a guard. Its answer keeps all the records, and has a Voice for each endpoint.
@@ -212,6 +211,8 @@ type Answer struct {
 	BehindAt uint64
 	// Third means that it was read in turn, and that three or more endpoints share the turns.
 	Third bool
+	// By has a bit for each endpoint that answered a read in turn, by its place in the list.
+	By uint64
 	// Detail is the decoded revert reason, or what went wrong.
 	Detail string
 	// RevertData is all that a call reverted with, unless that is very long.
@@ -233,7 +234,7 @@ type Answer struct {
 	Rationed bool
 	// FromSource means that a source gave this answer, or failed to, or gave bytes that a trigger's update call refuses.
 	FromSource bool
-	// UpdateFailed means that a view counts as Reverted because its Update did not succeed.
+	// UpdateFailed means that a view counts as Reverted because an update before it did not succeed.
 	UpdateFailed bool
 	// Fetched, unless zero, is a hash of the bytes that were appended to the call.
 	Fetched uint64

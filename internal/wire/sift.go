@@ -22,6 +22,8 @@ type Sift struct {
 	Orders []SiftOrder
 	// OfQueue means that the orders are queued, so that it is part of their checks. Otherwise it can wait, and an order passes only if a second endpoint agrees.
 	OfQueue bool
+	// At is the block to read, which is the chain's cursor. A leader of version 8 leaves it to the follower.
+	At order.BlockRef
 }
 
 // SiftCalls is about how many calls a sift of so many orders takes, with its canaries.
@@ -33,8 +35,10 @@ func SiftCalls(orders int) int {
 // SiftProbe is a condition's call.
 type SiftProbe struct {
 	Probe order.Probe
-	// Updated is as in a Watch.
+	// Updated is as in a Watch. It is all that version 8 knows of Behind.
 	Updated bool
+	// Behind are the feeds whose update calls run first.
+	Behind []order.Feed
 }
 
 // SiftOrder is an order as one address would send it, through Guard unless that is zero.

@@ -16271,22 +16271,19 @@ func (z *Shares) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sift) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Number)
 	o = msgp.AppendInt(o, z.Turn)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Probes)))
 	for za0001 := range z.Probes {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Probes[za0001].Probe.MarshalMsg(o)
+		o, err = z.Probes[za0001].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Probes", za0001, "Probe")
+			err = msgp.WrapError(err, "Probes", za0001)
 			return
 		}
-		o = msgp.AppendBool(o, z.Probes[za0001].Updated)
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0002 := range z.Orders {
@@ -16297,6 +16294,11 @@ func (z *Sift) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.OfQueue)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
 	return
 }
 
@@ -16357,55 +16359,29 @@ func (z *Sift) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Probes = make([]SiftProbe, zb0002)
 		}
 		for za0001 := range z.Probes {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Probes[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Probes", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				bts, err = z.Probes[za0001].Probe.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Probes", za0001, "Probe")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Probes[za0001].Updated, bts, err = msgp.ReadBoolBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Probes", za0001, "Updated")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Orders")
 			return
 		}
-		if zb0004 > z120873c7limitArrays {
+		if zb0003 > z120873c7limitArrays {
 			err = msgp.ErrLimitExceeded
 			return
 		}
-		if cap(z.Orders) >= int(zb0004) {
-			z.Orders = (z.Orders)[:zb0004]
+		if cap(z.Orders) >= int(zb0003) {
+			z.Orders = (z.Orders)[:zb0003]
 		} else {
-			z.Orders = make([]SiftOrder, zb0004)
+			z.Orders = make([]SiftOrder, zb0003)
 		}
 		for za0002 := range z.Orders {
 			bts, err = z.Orders[za0002].UnmarshalMsg(bts)
@@ -16420,6 +16396,14 @@ func (z *Sift) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.OfQueue, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "OfQueue")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -16441,13 +16425,13 @@ func (z *Sift) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Sift) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Probes {
-		s += 1 + z.Probes[za0001].Probe.Msgsize() + msgp.BoolSize
+		s += z.Probes[za0001].Msgsize()
 	}
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Orders {
 		s += z.Orders[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + z.At.Msgsize()
 	return
 }
 
@@ -16577,14 +16561,22 @@ func (z SiftOutcome) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SiftProbe) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Probe.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Probe")
 		return
 	}
 	o = msgp.AppendBool(o, z.Updated)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Behind)))
+	for za0001 := range z.Behind {
+		o, err = z.Behind[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -16613,6 +16605,31 @@ func (z *SiftProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Behind")
+			return
+		}
+		if zb0002 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Behind) >= int(zb0002) {
+			z.Behind = (z.Behind)[:zb0002]
+		} else {
+			z.Behind = make([]order.Feed, zb0002)
+		}
+		for za0001 := range z.Behind {
+			bts, err = z.Behind[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Behind", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16627,7 +16644,10 @@ func (z *SiftProbe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *SiftProbe) Msgsize() (s int) {
-	s = 1 + z.Probe.Msgsize() + msgp.BoolSize
+	s = 1 + z.Probe.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Behind {
+		s += z.Behind[za0001].Msgsize()
+	}
 	return
 }
 

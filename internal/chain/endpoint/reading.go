@@ -358,6 +358,7 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 				r.splits = append(r.splits, split{i, passing})
 			}
 		}
+		answers[i].By = first.answeredBy(i)
 		if answers[i].Behind, answers[i].Third = r.behind, r.third; r.behind {
 			answers[i].BehindAt = first.block.Number
 		}

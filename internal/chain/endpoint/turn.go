@@ -3,6 +3,7 @@ package endpoint
 import (
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -26,4 +27,14 @@ func (r *Reading) planTurn(s *Set, at order.BlockRef, now time.Time) bool {
 	}
 	r.addPart(s, at, needOne, all, nil, 0, now).inTurn = e
 	return true
+}
+
+// answeredBy returns the By of a query's answer.
+func (p *Part) answeredBy(i int) (by uint64) {
+	for _, o := range p.responses {
+		if p.inTurn != nil && o.answers[i].Status != chain.Unknown {
+			by |= 1 << (o.by.Place % 64)
+		}
+	}
+	return by
 }

@@ -38,7 +38,7 @@ type Plan struct {
 type sharedRead struct {
 	kind               chain.QueryKind
 	address            common.Address
-	data               string
+	data, behind       string
 	feed               order.Feed
 	firstWord, viewGas uint32
 	update             bool
@@ -51,13 +51,13 @@ func (p *Plan) Add(query chain.Query) int {
 }
 
 // Probe adds a read of a probe's call.
-func (p *Plan) Probe(probe *order.Probe) int { return p.probe(probe, false) }
+func (p *Plan) Probe(probe *order.Probe) int { return p.probe(probe, nil) }
 
-// probe is Probe for one that may be read behind its source's update call.
-func (p *Plan) probe(probe *order.Probe, updated bool) int {
+// probe is Probe for one that is read behind some feeds' update calls.
+func (p *Plan) probe(probe *order.Probe, behind []order.Feed) int {
 	query := ProbeQuery(probe, p.ViewGas)
-	query.Updated = updated
-	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data), firstWord: query.FirstWord, viewGas: query.ViewGas, update: updated}
+	query.Behind(behind...)
+	read := sharedRead{kind: chain.Call, address: probe.To, data: string(probe.Data), firstWord: query.FirstWord, viewGas: query.ViewGas, behind: order.NameOfFeeds(behind)}
 	if probe.Append != nil {
 		read.feed = *probe.Append
 	}

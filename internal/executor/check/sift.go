@@ -11,14 +11,17 @@ import (
 )
 
 // A sift reads conditions as views and rehearses calls in the lens, hundreds to a call. That can differ from what a check finds,
-// so nothing is signed on it. See journal/blocked-stops.md.
+// so nothing is signed on it. All of a guarded order's reads follow all of its updates, as in a carrier. See journal/blocked-stops.md.
 
 // A call that gives no limit is rehearsed with usualRehearsalGas, and none with over mostRehearsalGas.
 const usualRehearsalGas, mostRehearsalGas = 4_000_000, 16_000_000
 
 // View adds a read of a probe's call through the lens. The plan must have a ViewGas.
 func (p *Plan) View(probe *wire.SiftProbe) int {
-	return p.probe(&probe.Probe, probe.Updated)
+	if probe.Updated && len(probe.Behind) == 0 {
+		return p.probe(&probe.Probe, []order.Feed{*probe.Probe.Append})
+	}
+	return p.probe(&probe.Probe, probe.Behind)
 }
 
 // Glimpse returns a probe's value from the answer to its View.
@@ -37,9 +40,9 @@ func (p *Plan) Sieve(o *wire.SiftOrder) Sieve {
 	if o.Spec.Trigger != nil { // A suspended order may have none.
 		c.reads = append(c.reads, 0)
 	}
+	behind := o.Spec.UpdatedFeeds()
 	for i := range c.reads {
-		probe := &c.conditionAt(i).Probe
-		c.reads[i] = p.probe(probe, o.Guard != common.Address{} && probe.Append != nil)
+		c.reads[i] = p.probe(&c.conditionAt(i).Probe, behind)
 	}
 	return Sieve{c}
 }
@@ -78,11 +81,25 @@ func simulates(spec *order.Spec) bool { return !spec.SkipSimulate || spec.GasLim
 func (p *Plan) Rehearse(s *Sieve, o *wire.SiftOrder) {
 	spec := o.Spec
 	if gas := min(cmp.Or(spec.GasLimit, usualRehearsalGas), mostRehearsalGas); simulates(spec) && o.From != (common.Address{}) {
-		s.check.run = p.Add(chain.Query{
-			Kind: chain.Call, From: o.From, Guard: o.Guard, Call: spec.Call, Gas: gas, ViewGas: uint32(gas),
-			Append: spec.Append, Updated: o.Guard != common.Address{} && spec.Append != nil,
-		})
+		run := chain.Query{Kind: chain.Call, From: o.From, Guard: o.Guard, Call: spec.Call, Gas: gas, ViewGas: uint32(gas), Append: spec.Append}
+		run.Behind(spec.UpdatedFeeds()...)
+		s.check.run = p.Add(run)
 	}
+}
+
+// hasItsGas reports whether a call that runs out of gas in a rehearsal would in its check. In a carrier, its conditions warm the storage for it.
+func hasItsGas(spec *order.Spec) bool {
+	return spec.GasLimit != 0 && spec.GasLimit <= mostRehearsalGas && !spec.Guarded
+}
+
+// By returns the endpoints on whose answers the stop's result rests, as chain.Answer does, and whether three or more take turns.
+func (s *Sieve) By(answers []chain.Answer) (by uint64, third bool) {
+	for _, at := range s.check.answers() {
+		if at >= 0 {
+			by, third = by|answers[at].By, third || answers[at].Third
+		}
+	}
+	return by, third
 }
 
 // Result reads the stop's part of the plan's answers.
@@ -97,7 +114,7 @@ func (s *Sieve) Result(answers []chain.Answer) wire.Sifting {
 	}
 	switch found.Glimpse.Behind = found.Glimpse.Behind || run.Behind; {
 	case run.Status == chain.Answered:
-	case run.Status == chain.Reverted && (run.Limit == 0 || c.spec.GasLimit != 0):
+	case run.Status == chain.Reverted && (run.Limit == 0 || hasItsGas(c.spec)):
 		found.Outcome, found.Failure = wire.SiftReverts, failed(order.SimulationReverted, "%s", run.Detail).with(run).Failure
 	default:
 		found.Outcome = lacking(run)

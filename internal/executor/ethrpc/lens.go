@@ -8,7 +8,6 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/common/hexutil"
-	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/contracts"
@@ -33,18 +32,27 @@ func isView(q *chain.Query) bool { return q.ViewGas != 0 }
 
 // company is equal for the views that may share a call of the lens. It is zero for the views that follow no update.
 type company struct {
-	from, guard, to common.Address
-	value           uint256.Int
-	gas             uint64
-	data, tail      string
+	from, guard common.Address
+	// updates names their feeds. In one read, each of those has one update call and one string of bytes.
+	updates string
 }
 
 func companyOf(q *chain.Query) company {
-	if q.Update == nil {
-		return company{from: q.From, guard: q.Guard}
+	of := company{from: q.From, guard: q.Guard}
+	for i := range q.Supplies {
+		of.updates += order.NameOfFeeds([]order.Feed{q.Supplies[i].Feed})
 	}
-	call := &q.Update.Call
-	return company{q.From, q.Guard, call.To, call.Value, q.Update.Gas, string(call.Data), string(q.Call.Data[len(q.Call.Data)-q.Appended:])}
+	return of
+}
+
+// updatesOf returns those that run before a view, each once, and the supply of each.
+func updatesOf(q *chain.Query) (updates []contracts.Update, supplies []order.Supply) {
+	for _, supply := range q.Supplies {
+		if update := supply.Update.With(supply.Data); !slices.ContainsFunc(updates, update.Equal) {
+			updates, supplies = append(updates, update), append(supplies, supply)
+		}
+	}
+	return updates, supplies
 }
 
 // glance is one view of a lens call: a query's, or a part of one whose words lie far apart.
@@ -111,9 +119,7 @@ func (l lensCall) reading() *contracts.Reading {
 	for i := range l {
 		reading.Views[i] = l[i].View
 	}
-	if update := l[0].asked.Update; update != nil {
-		reading.Updates = []contracts.Update{update.With(l[0].Tail)}
-	}
+	reading.Updates, _ = updatesOf(l[0].asked)
 	return reading
 }
 
@@ -138,13 +144,17 @@ func (l lensCall) enter(whole *chain.Answer, answers []chain.Answer) (unreached 
 	case chain.Answered:
 	}
 	sight, err := l.reading().Decode(whole.Data)
-	switch {
-	case err != nil:
+	if err != nil {
 		return fail(chain.Answer{Detail: err.Error()})
-	case len(sight.Updates) > 0 && sight.Updates[0].Outcome == contracts.NotReached:
-		return fail(chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its source's update call"})
-	case len(sight.Updates) > 0 && sight.Updates[0].Outcome != contracts.Succeeded:
-		return fail(chain.Answer{Status: chain.Reverted, UpdateFailed: true, Detail: chain.WhyUpdateFailed(l[0].asked.Update, &sight.Updates[0])})
+	}
+	_, supplies := updatesOf(l[0].asked)
+	for i, supply := range supplies {
+		switch record := &sight.Updates[i]; {
+		case record.Outcome == contracts.NotReached:
+			return fail(chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its source's update call"})
+		case record.Outcome != contracts.Succeeded:
+			return fail(chain.Answer{Status: chain.Reverted, UpdateFailed: true, Detail: chain.UpdateRefuses(supply.Feed, chain.WhyUpdateFailed(supply.Update, record))})
+		}
 	}
 	return l.enterViews(sight.Views, answers)
 }
@@ -205,7 +215,7 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 	var failure error
 	var calls []lensCall
 	for _, group := range byCompany(glances) {
-		calls = append(calls, inLensCalls(group, contracts.MaxViews)...)
+		calls = append(calls, inLensCalls(group, contracts.MaxViews-len(group[0].asked.Supplies))...)
 	}
 	for ; len(calls) > 0; others, canaries = nil, nil {
 		if call := calls[0]; len(others)+len(calls) == 1 && call.mayTestInside(e) {

@@ -17,7 +17,9 @@ func TestOnlyTheViewsBehindAnUpdateSeeWhatItStores(t *testing.T) {
 		const fee = 7
 		behind := func(oracle common.Address, fetched []byte) chain.Query {
 			q := viewOf(register, fetched, 50_000)
-			q.Appended, q.Guard, q.Update = len(fetched), spinner, &order.Update{Call: order.Call{To: oracle, Value: uint256.Int{fee}}, Gas: 200_000}
+			update := &order.Update{Call: order.Call{To: oracle, Value: uint256.Int{fee}}, Gas: 200_000}
+			q.Appended, q.Guard = len(fetched), spinner
+			q.Supplies = []order.Supply{{Feed: order.Feed{Source: oracle.Hex(), ID: common.Bytes2Hex(fetched)}, Data: fetched, Update: update}}
 			return q
 		}
 		got := c.Confirm(t.Context(), c.headAt(t, 1).BlockRef, []chain.Query{

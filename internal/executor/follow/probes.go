@@ -272,7 +272,9 @@ func queries(probes []*probe, turn int) []chain.Query {
 	list := make([]chain.Query, len(probes))
 	for i, one := range probes {
 		list[i] = check.ProbeQuery(&one.Probe, cmp.Or(one.viewGas, restingGas))
-		list[i].Updated = one.updated
+		if one.updated {
+			list[i].Behind(*one.Probe.Append)
+		}
 		list[i].Turn, one.askedDirectly = turn, one.direct
 		if one.direct {
 			list[i].ViewGas = 0

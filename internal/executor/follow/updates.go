@@ -5,15 +5,16 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/policy"
 )
 
-// AddUpdates gives the reads of guarded orders' triggers their sources' update calls. A Source does so as it reads, since its rules may change.
+// AddUpdates gives the reads of guarded orders their sources' update calls, and drops the supplies that have none. A Source does so as it reads, since its rules may change.
 func AddUpdates(queries []chain.Query, rules *policy.Rules) {
 	for i := range queries {
 		q := &queries[i]
-		if !q.Updated || !rules.HasGuard() {
-			continue
-		}
-		if update := rules.UpdateWith(*q.Append, restingGas); update != nil {
-			q.Update, q.Guard = update, rules.Guard
+		wanted := q.Supplies
+		q.Supplies = nil
+		for _, supply := range wanted {
+			if supply.Update = rules.UpdateWith(supply.Feed, restingGas); supply.Update != nil && rules.HasGuard() {
+				q.Supplies, q.Guard = append(q.Supplies, supply), rules.Guard
+			}
 		}
 	}
 }

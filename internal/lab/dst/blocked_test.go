@@ -47,7 +47,7 @@ type wakeJudge map[*order.Spec]time.Duration
 func (j wakeJudge) watch(w *world, c *modelChain, stops []*order.Spec, span, limit time.Duration) {
 	for end := w.now + span; w.now < end; w.run(c.BlockTime) {
 		for _, stop := range stops {
-			if w.order(stop).State > order.Queued || !c.head.market.permits(c.asChecked(stop)) {
+			if w.order(stop).State > order.Queued || !w.asSeenBy(c, stop).permits(c.asChecked(stop)) {
 				delete(j, stop)
 				continue
 			}

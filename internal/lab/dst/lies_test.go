@@ -33,6 +33,7 @@ const (
 	hugeNonce       lie = "the keys' nonces at 2^40"
 	earlyFinality   lie = "the head as final"
 	losingFork      lie = "a fork of equal height"
+	falseHead       lie = "a head that is far too high"
 	wrongStatus     lie = "receipts of the wrong status"
 	wrongFee        lie = "receipts with the wrong fee"
 	noBalance       lie = "no balance for any key"
@@ -107,6 +108,14 @@ func (n *node) ownFork(height uint64) (head, final *block) {
 		head = n.chain.seal(n.chain.open(head))
 	}
 	return head, head.ancestor(head.Number - min(head.Number, n.chain.finality))
+}
+
+// renumbered returns a block that follows one, with the same state and far too high a number.
+func (c *modelChain) renumbered(head *block) *block {
+	const lead = 100_000
+	b := c.open(head)
+	b.Number, b.market = b.Number+lead, head.market
+	return c.seal(b)
 }
 
 func (n *node) falseNonce(nonce order.Nonce) order.Nonce {

@@ -92,6 +92,9 @@ func (n *node) importBlock(head, final *block) {
 	if n.lie == losingFork {
 		head, final = n.ownFork(head.Number)
 	}
+	if n.lie == falseHead {
+		head = n.chain.renumbered(head)
+	}
 	if !n.stuckFinal {
 		n.final = final
 	}
@@ -226,8 +229,8 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 			return b.askGuard(q)
 		}
 		seen := b.market
-		if q.Update != nil {
-			seen.takes(q.Update.Call.Extended(q.Call.Data[len(q.Call.Data)-q.Appended:]), false)
+		for _, supply := range q.Supplies {
+			seen.takes(supply.Update.Call.Extended(supply.Data), false)
 		}
 		result, ok := seen.execute(q.Call, q.Gas, false)
 		if !ok {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -106,8 +107,11 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 	whole, complete := chain.Complete(queries, fetched)
 	return whole, func(answers []chain.Answer) []chain.Answer {
 		for i, q := range whole {
-			if a := &answers[i]; a.Status == chain.Answered && !q.Carrier && s.isRefused(q.Call.Data) {
-				*a = chain.Answer{Status: chain.Reverted, Detail: "price not signed", Agreed: a.Agreed, UpdateFailed: q.Update != nil}
+			refused := slices.IndexFunc(q.Supplies, func(supply order.Supply) bool { return s.isRefused(supply.Data) })
+			if a := &answers[i]; a.Status != chain.Unknown && refused >= 0 {
+				*a = chain.Answer{Status: chain.Reverted, Detail: chain.UpdateRefuses(q.Supplies[refused].Feed, "price not signed"), Agreed: a.Agreed, UpdateFailed: true}
+			} else if a.Status == chain.Answered && !q.Carrier && s.isRefused(q.Call.Data) {
+				*a = chain.Answer{Status: chain.Reverted, Detail: "price not signed", Agreed: a.Agreed}
 			}
 		}
 		return complete(answers)

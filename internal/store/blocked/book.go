@@ -9,7 +9,6 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/tidwall/btree"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -22,7 +21,7 @@ type Book struct {
 	ofTag map[order.TagHash]int
 
 	// probes has the calls on which stops wait. ranked has them by their claim to be read at each block, and probeRound for the slow round.
-	probes     map[common.Hash]*probe
+	probes     map[probeName]*probe
 	ranked     *btree.BTreeG[*probe]
 	probeRound ring[*probe]
 	gates      *btree.BTreeG[gate]
@@ -49,7 +48,7 @@ type Book struct {
 // New returns an empty Book.
 func New() *Book {
 	b := &Book{
-		stops: map[order.ID]*stop{}, ofTag: map[order.TagHash]int{}, probes: map[common.Hash]*probe{}, causes: map[causeKey]*cause{},
+		stops: map[order.ID]*stop{}, ofTag: map[order.TagHash]int{}, probes: map[probeName]*probe{}, causes: map[causeKey]*cause{},
 		functions: map[function]*called{}, ranked: newTree((*probe).outranks), gates: newTree(gate.before), hopeful: &pile{},
 	}
 	for class := range b.loose {

@@ -17,7 +17,7 @@ import (
 // probe is a call on which stops wait.
 type probe struct {
 	wire.SiftProbe
-	name   common.Hash
+	name   probeName
 	number uint64
 	seat   seat
 	// weight sums up the stops that wait on it.
@@ -27,6 +27,12 @@ type probe struct {
 	last  wire.Glimpse
 	block uint64
 	moves bool
+}
+
+// probeName tells apart the reads of one call that follow different updates.
+type probeName struct {
+	call   common.Hash
+	behind string
 }
 
 // A call that is a stop's trigger too is likely a price, so that stop weighs triggerWeight. One that has moved counts movedWeight times.
@@ -53,8 +59,8 @@ func (p *probe) outranks(q *probe) bool {
 
 // use returns the probe of a stop's condition, with that stop's weight added.
 func (b *Book) use(s *stop, c *order.Condition) *probe {
-	call := wire.SiftProbe{Probe: c.Probe, Updated: s.order.Spec.Guarded && c.Probe.Append != nil}
-	name := wire.WatchName(call.Probe.Digest(), call.Updated)
+	call := wire.SiftProbe{Probe: c.Probe, Updated: s.order.Spec.Guarded && c.Probe.Append != nil, Behind: s.order.Spec.UpdatedFeeds()}
+	name := probeName{call.Probe.Digest(), order.NameOfFeeds(call.Behind)}
 	p := b.probes[name]
 	if p == nil {
 		b.numbered++

@@ -13,7 +13,7 @@ const (
 	siftProbes, siftStops, siftBytes = 1000, 1000, 1 << 20
 	// hotProbes is how many calls are read at each block.
 	hotProbes = 512
-	// Those that append a source's bytes are also read in each feedPeriod.
+	// Those that depend on a source's bytes are also read in each feedPeriod.
 	feedPeriod = time.Second
 	// longestRound bounds the time for which the slow round is waited for, and its rest. In a moving market some pile is always due.
 	longestRound = 30 * time.Second
@@ -176,7 +176,7 @@ func (b *Book) fill(f *Sift, pace Pace) {
 			b.hotBlock, b.hotAt = pace.Block, pace.Now
 			b.ranked.Scan(func(p *probe) bool {
 				looked++
-				return (!isNew && p.Probe.Append == nil || f.addProbe(p)) && looked < hotProbes
+				return (!isNew && p.Probe.Append == nil && p.Behind == nil || f.addProbe(p)) && looked < hotProbes
 			})
 		}
 	case siftHopeful:
@@ -196,7 +196,7 @@ func (b *Book) fill(f *Sift, pace Pace) {
 
 // addProbe and addStop report whether there is room for another.
 func (f *Sift) addProbe(p *probe) bool {
-	f.probes, f.Probes, f.bytes = append(f.probes, p), append(f.Probes, p.SiftProbe), f.bytes+p.Probe.Msgsize()
+	f.probes, f.Probes, f.bytes = append(f.probes, p), append(f.Probes, p.SiftProbe), f.bytes+p.Msgsize()
 	return len(f.probes) < siftProbes && f.bytes < siftBytes
 }
 
@@ -223,7 +223,7 @@ func (b *Book) Take(f *Sift, answer *wire.Sifted, now time.Duration, wall order.
 	}
 	told, waking := false, len(b.waking)
 	for i, p := range f.probes {
-		told = told || answer.Probes[i].Valued
+		told = told || answer.Probes[i].Valued || answer.Probes[i].Reverted
 		if b.saw(p, answer.Probes[i], answer.Block) {
 			b.open(p)
 		}

@@ -27,8 +27,6 @@ type sifting struct {
 	stops *blocked.Book
 	out   []askedSift
 	asked uint64
-	// block is the newest that a sift has read.
-	block uint64
 	// callTime is how long the endpoints' quotas take to pay for a call, or zero.
 	callTime time.Duration
 	// waking means that a Wake is on its way to the log.
@@ -92,7 +90,7 @@ func (l *Leader) stepSifts(c *chainState) {
 func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, take func(*wire.Sifted)) {
 	s := &c.sifting
 	s.asked++
-	ask.ChainID, ask.Term, ask.Number, ask.Orders = c.state.ID, l.term, s.asked, make([]wire.SiftOrder, len(orders))
+	ask.ChainID, ask.Term, ask.Number, ask.At, ask.Orders = c.state.ID, l.term, s.asked, c.state.Cursor, make([]wire.SiftOrder, len(orders))
 	for i, spec := range orders {
 		from, guard := l.schedule.SiftSender(c.queue, spec, ask.Turn+i%siftSenders)
 		ask.Orders[i] = wire.SiftOrder{Spec: spec, From: from, Guard: guard}
@@ -110,7 +108,8 @@ func (l *Leader) hearSifted(answer *wire.Sifted) {
 	s := &c.sifting
 	if at := slices.IndexFunc(s.out, func(asked askedSift) bool { return asked.number == answer.Number }); at >= 0 {
 		take := s.out[at].take
-		s.out, s.block = slices.Delete(s.out, at, at+1), answer.Block
+		s.out = slices.Delete(s.out, at, at+1)
+		answer.Block = min(answer.Block, c.state.Cursor.Number) // A follower of version 8 reads the highest head that any one endpoint shows.
 		take(answer)
 	}
 }
@@ -135,7 +134,7 @@ func (l *Leader) proposeWake(c *chainState) {
 	if len(orders) == 0 {
 		return
 	}
-	wake := &ledger.Wake{Block: s.block, Unfired: unfired, Orders: make([]ledger.Woken, len(orders))}
+	wake := &ledger.Wake{Block: c.state.Cursor.Number, Unfired: unfired, Orders: make([]ledger.Woken, len(orders))}
 	for i, o := range orders {
 		wake.Orders[i] = ledger.Woken{Order: o.ID, Revision: o.Spec.Revision}
 	}

@@ -81,7 +81,7 @@ func (l *Leader) noteReadings(c *chainState, seen *wire.Observation, firing []wi
 // holdupsOfWake goes with an operation that queues blocked stops. Their sift may be answered before any trigger is read again.
 func (l *Leader) holdupsOfWake(c *chainState) *ledger.Holdups {
 	var t ledger.Holdups
-	if gap := l.unreadBefore(c, c.sifting.block); gap > 0 {
+	if gap := l.unreadBefore(c, c.state.Cursor.Number); gap > 0 {
 		t.UnreadFrom, t.UnreadTo = l.now.Wall.Add(-gap), l.now.Wall
 	} else if l.now.Monotonic-c.lull.endedAt <= unreadLasts {
 		t.UnreadFrom, t.UnreadTo = c.lull.from, c.lull.to

@@ -21,7 +21,11 @@ const (
 )
 
 // givesWay reports whether the next check of an order that keeps failing is put off. room is how many orders the lane can take.
+// A stop awaits no cross-check: its round of the addresses ends by itself, and until then nothing sifts it.
 func (t *Ticket) givesWay(room int, now time.Duration, wall order.Time) bool {
+	if t.order.Spec.Trigger != nil {
+		return false
+	}
 	c, f := t.chain, &t.failures
 	overdue := now - f.RetryAt
 	switch scarce := room < cheapBatch && c.ready() > room; f.Strength {
@@ -31,7 +35,7 @@ func (t *Ticket) givesWay(room int, now time.Duration, wall order.Time) bool {
 	case evidence.Lone, evidence.Old:
 		// It may be sound, so it must not lose its priority or run out of time.
 		hurried := t.order.Spec.Priority == order.Urgent || t.order.ExpiredAt(wall.Add(revertGivesWay))
-		return scarce && !hurried && !c.backlog && len(t.reverts) > 0 && t.backTo == nil && t.order.Spec.Trigger == nil && overdue < revertGivesWay
+		return scarce && !hurried && !c.backlog && len(t.reverts) > 0 && t.backTo == nil && overdue < revertGivesWay
 	}
 	return false
 }
