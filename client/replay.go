@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,9 +19,10 @@ const (
 	replayCancels = 64
 	// replayPoll is how often a replay asks whether the recovery has ended.
 	replayPoll = 500 * time.Millisecond
-	// topUpPrefix starts the keys of the treasury's orders. A stream shows those too, and no client may cancel them.
-	topUpPrefix = "kestrel-top-up-"
 )
+
+// kestrelsOwn matches the keys of the treasury's orders and of watches' runs. A stream shows those too, and no client may cancel them.
+var kestrelsOwn = regexp.MustCompile(`^kestrel-top-up-|^\{kestrel-watch:.*\}`)
 
 // ErrStaleHistory ends a replay when the stores go back in time once more. They may have lost cancellations that came
 // after the History was taken, so take a new one and call Replay again.
@@ -45,8 +46,9 @@ type History struct {
 // It returns one result for each order, which for a cancelled or failed key is that of its cancellation.
 // With an error it has not finished, and must be called again, with a History that is taken anew.
 func (c *Client) Replay(ctx context.Context, h History) ([]Result, error) {
-	failed := slices.DeleteFunc(slices.Clone(h.Failed), func(key string) bool { return strings.HasPrefix(key, topUpPrefix) })
-	stopped := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.Cancelled, failed))))
+	stopped := slices.DeleteFunc(slices.Concat(h.Cancelled, h.Failed), kestrelsOwn.MatchString)
+	slices.Sort(stopped)
+	stopped = slices.Compact(stopped)
 	var wanted, unwanted []Request
 	for _, order := range h.Orders {
 		if _, found := slices.BinarySearch(stopped, order.Key); found {

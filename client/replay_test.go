@@ -47,14 +47,15 @@ func TestAForbiddenOrderEndsAReplayOnlyDuringARecovery(t *testing.T) {
 	}
 }
 
-func TestAReplayPassesOverATopUpThatWasSeenToFail(t *testing.T) {
+func TestAReplayPassesOverTopUpsAndRunsThatWereSeenToFail(t *testing.T) {
 	c := newCluster(t, patience, func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodPost {
 			w.WriteHeader(http.StatusForbidden)
 		}
 		_, _ = fmt.Fprint(w, `{"shards":[]}`)
 	})
-	if _, err := c.Replay(c.ctx, client.History{Failed: []string{"kestrel-top-up-9001-1"}}); err != nil {
+	own := []string{"kestrel-top-up-9001-1", "{kestrel-watch:stops:0x1}1"}
+	if _, err := c.Replay(c.ctx, client.History{Cancelled: own, Failed: own}); err != nil {
 		t.Error(err)
 	}
 }

@@ -8,7 +8,7 @@
 | A listing during a recovery looked whole. | Both clients dropped the page's `recovering`. | They give an error after the last order. |
 | A `timeoutMs` over 2^31 fired at once. | JavaScript's timers overflow. | It counts as no limit. |
 
-**Tests.** `TestAReplayPassesOverATopUpThatWasSeenToFail`, `TestAListingSaysWhenARecoveryMayHideOrders`, and three in `replay.test.ts`. All fail without their fixes.
+**Tests.** `TestAReplayPassesOverTopUpsAndRunsThatWereSeenToFail`, `TestAListingSaysWhenARecoveryMayHideOrders`, and three in `replay.test.ts`. All fail without their fixes.
 
 **Why no judge saw it.** Tests built a history from their own keys, and none asked a client's listing about a recovery.
 

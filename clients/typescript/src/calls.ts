@@ -69,12 +69,13 @@ export class Calls {
   }
 
   #begin(call: Call, repeats: boolean): Send {
+    const earlier = this.earlier(call, repeats);
     const [step] = this.#job.running;
     if (step !== undefined) {
       const message = `no unnamed call is made while the function of the step "${step}" runs: send through the provider that it is given`;
+      if (earlier) throw unknownError(`an earlier send of this call may run, but ${message}`);
       throw new ProviderError({ code: codes.rejected, message });
     }
-    const earlier = this.earlier(call, repeats);
     if (earlier?.state === "unknown" && earlier.call.signer === call.signer) return Object.assign(earlier, sending);
     if (earlier) {
       const sent = earlier.request ? `was already sent as ${handleOf(earlier.request.key)}` : "is being sent";

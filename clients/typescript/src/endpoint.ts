@@ -20,10 +20,27 @@ interface Reply {
   error?: { code?: unknown; message?: unknown; data?: unknown };
 }
 
-/** Whether an endpoint said that a call reverts. Nodes give that a code of its own only if it has data. */
-export const isRevert = (error: unknown): boolean =>
-  error instanceof ProviderError &&
-  (error.code === codes.reverted || /revert|VM execution error|invalid opcode/i.test(error.message));
+/** An endpoint's word that a call reverts. No other error of an endpoint says anything about a call. */
+export class Revert extends ProviderError {}
+
+/** The methods that run a call. */
+const runsACall = /^(eth_(call|estimateGas|createAccessList|simulateV1)|debug_traceCall)$/;
+/** viem takes this code for a revert. */
+const internalError = -32603;
+/** An endpoint means other things by these: to one, -32003 is a used-up quota. */
+const verdicts = [...Object.values(codes), internalError];
+
+/** Other codes are kept, since viem and ethers go by them to retry a read or to renew a filter. */
+function endpointError(method: string, error: { code: number; message: string; data?: unknown }): ProviderError {
+  const { code, message } = error;
+  // Nodes give a revert a code of its own only if it has data.
+  if (runsACall.test(method) && (code === codes.reverted || /revert|VM execution error|invalid opcode/i.test(message)))
+    return new Revert(error);
+  return verdicts.includes(code) ? failed(method, message) : new ProviderError(error);
+}
+
+const failed = (method: string, what: string) =>
+  new ProviderError({ code: codes.unknown, message: `the chain's endpoint failed ${method}: ${what}` });
 
 export class Endpoint {
   readonly #url: URL;
@@ -78,15 +95,18 @@ export class Endpoint {
     for (let [tries, faults] = [1, 0]; ; tries++) {
       const { status, what, retryAfterMs, result, error } = await this.#try(body, firstTimeoutMs << faults);
       if (status < 300 && !error && result !== undefined) return result;
+      const failure =
+        typeof error?.code === "number"
+          ? endpointError(
+              method,
+              this.#redacted({ code: error.code, message: String(error.message), data: error.data }),
+            )
+          : failed(method, what);
       const limited = [status, error?.code].includes(429);
-      const faulty = status === 0 || status === 408 || status >= 500;
-      if (tries < maxTries && (limited || (faulty && ++faults < maxFaults))) {
-        await pause(Math.min(retryAfterMs || firstPauseMs << (tries - 1), maxPauseMs));
-      } else if (typeof error?.code === "number") {
-        throw new ProviderError(this.#redacted({ code: error.code, message: String(error.message), data: error.data }));
-      } else {
-        throw new ProviderError({ code: codes.unknown, message: `the chain's endpoint failed ${method}: ${what}` });
-      }
+      const isInternal = error?.code === internalError && !(failure instanceof Revert);
+      const faulty = status === 0 || status === 408 || status >= 500 || isInternal;
+      if (tries >= maxTries || !(limited || (faulty && ++faults < maxFaults))) throw failure;
+      await pause(Math.min(retryAfterMs || firstPauseMs << (tries - 1), maxPauseMs));
     }
   }
 

@@ -78,22 +78,19 @@ function summary({ key, state, failure, to, data = "0x", txHash }: Order): strin
   return `${key} ${failure ? `failed as ${failure.reason}` : `is ${state}`}${call}${txHash ? `, in ${txHash}` : ""}`;
 }
 
-/** Whether a step gets no try after this one, however many it has left: another of its set has won, or somebody has cancelled its call. */
-export const isLastTry = ({ failure, unknownKey }: Order): boolean =>
-  failure?.reason === "superseded" || (failure?.reason === "cancelled" && !unknownKey);
-
 /** A step has had all its tries, and none has had an effect or ever will. That is saved, so each run gets this error. */
 export class StepFailedError extends ProviderError {
   override name = "StepFailedError";
   /** Its last try. It has `unknownKey` if the function sent nothing that Kestrel saved. */
   readonly order: Order;
 
-  constructor(step: string, tries: number, order: Order, cause?: unknown) {
+  /** `tries` is the least that would give it another try, if any would. */
+  constructor(step: string, tries: number | undefined, order: Order, cause?: unknown) {
     const { code, message, data } = failureError(order.failure ?? { reason: "", detail: "" });
     const unsent = cause
       ? `its function threw ${String(cause).split("\n")[0]}`
       : "its function sent no call that Kestrel saved";
-    const advice = isLastTry(order) ? "" : `. To try again, give it \`tries: ${tries + 1}\``;
+    const advice = tries ? `. To try again, give it \`tries: ${tries}\`` : "";
     super(
       { code, data, message: `the step "${step}" has failed: ${order.unknownKey ? unsent : message}${advice}` },
       { cause },

@@ -1,7 +1,7 @@
 // An EIP-1193 provider, so that a script written for viem or ethers sends through Kestrel.
 import { Calls, type Sender } from "./calls.ts";
 import type { Kestrel } from "./client.ts";
-import { Endpoint, isRevert } from "./endpoint.ts";
+import { Endpoint, Revert } from "./endpoint.ts";
 import { handleOf, Job } from "./job.ts";
 import { type Call, lower, neverRuns, shared } from "./keys.ts";
 import { codes, JobHasRunError, ProviderError, providerError, shrunkError, unknownError } from "./provider-errors.ts";
@@ -96,7 +96,7 @@ export class KestrelProvider implements Eip1193Provider {
     this.#calls = job instanceof KestrelProvider ? job.#calls : new Calls(this.#job);
     const prefixes = shared(() => this.#job.keys.prefixes(chainId, signer));
     this.#sender = { prefixes, repeats, once: ordered && signer !== undefined };
-    if (ordered) this.#turns = new Turns(this.#job.orders, signer);
+    if (ordered) this.#turns = new Turns(this.#job.orders, this.#job.told, signer);
   }
 
   readonly request = this.#serve((call) => this.#send(call));
@@ -252,7 +252,7 @@ export class KestrelProvider implements Eip1193Provider {
     } catch (error) {
       if ((block !== "latest" && block !== "pending") || overrides.length > 0) throw error;
       const earlier = await this.#afterFailure(request);
-      if (!isRevert(error)) throw error;
+      if (!(error instanceof Revert)) throw error;
       if (earlier?.state === "sending") throw unknownError("this call is being sent, and may yet run");
       if (!earlier?.request) throw error;
       const { key } = earlier.request;
@@ -310,6 +310,7 @@ export class KestrelProvider implements Eip1193Provider {
     const block = await this.#endpoint.read<{ hash: Hex; number: Hex } | null>("eth_getBlockByNumber", [at, false]);
     if (!block) return null;
     this.#calls.toldOfFailure(key);
+    this.#job.told.failure(key);
     return failedReceipt(handleOf(key), this.#account, order, block);
   }
 
@@ -326,6 +327,8 @@ export class KestrelProvider implements Eip1193Provider {
     }
     const member = await this.#job.kestrel.get(order.key, { include: "logs" });
     const agreed = member.outcome === "succeeded" && member.blockHash === receipt.blockHash;
-    return agreed ? memberReceipt(handleOf(key), member, receipt) : null;
+    if (!agreed) return null;
+    this.#job.told.success(key);
+    return memberReceipt(handleOf(key), member, receipt);
   }
 }

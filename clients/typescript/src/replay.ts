@@ -8,8 +8,8 @@ import type { NewOrder, Order, Recovery } from "./types.ts";
 const cancelsAtOnce = 64;
 /** How often a replay asks whether the recovery has ended. */
 const pollMs = 500;
-/** A stream shows the treasury's orders too, which no client may cancel. */
-const topUpPrefix = "kestrel-top-up-";
+/** The keys of the treasury's orders and of watches' runs. A stream shows those too, and no client may cancel them. */
+const kestrelsOwn = /^kestrel-top-up-|^\{kestrel-watch:.*\}/;
 
 /** What a client did in the time that the stores may have lost. Too long a time does no harm. */
 export interface History {
@@ -40,7 +40,7 @@ export async function replay(calls: Calls, history: History, signal?: AbortSigna
   if (![orders, cancelled, failed].every(Array.isArray)) {
     throw new TypeError("orders, cancelled and failed must each be an array, even if it is empty");
   }
-  const stopped = new Set([...cancelled, ...failed.filter((key) => !key.startsWith(topUpPrefix))]);
+  const stopped = new Set([...cancelled, ...failed].filter((key) => !kestrelsOwn.test(key)));
   const wanted = orders.filter(({ key }) => !stopped.has(key));
   const unwanted = orders.filter(({ key }) => stopped.has(key));
   let began: string | undefined;

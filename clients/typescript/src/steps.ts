@@ -1,9 +1,9 @@
 // A step is one call with a name. Its tries have keys that any run can derive, and share an `oco` set, so it has at most one effect.
-import { isRevert } from "./endpoint.ts";
+import { Revert } from "./endpoint.ts";
 import { ConflictError, KestrelError } from "./errors.ts";
 import { handleOf, type Job, judged, sendError } from "./job.ts";
 import { type Call, digest } from "./keys.ts";
-import { codes, isLastTry, ProviderError, StepFailedError, unknownError } from "./provider-errors.ts";
+import { codes, ProviderError, StepFailedError, unknownError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
 import type { Turn } from "./turns.ts";
 import type { Condition, Hex, NewOrder, Order } from "./types.ts";
@@ -42,7 +42,7 @@ const longestJob = 140;
 function normal(name: string): string {
   if (typeof name !== "string" || !name.trim())
     throw new TypeError("a step's name and `oco` are strings, and not empty");
-  const [slip] = name.match(/\[object |\b(undefined|null|NaN)\b/) ?? [];
+  const [slip] = name.match(/\[object |undefined|null|NaN/) ?? [];
   if (slip)
     throw new TypeError(`"${name}" has "${slip}" in it, as a mistyped value gives, so it would name other steps too`);
   const spaced = name.normalize("NFC").trim().replace(/\s+/g, " ");
@@ -80,22 +80,25 @@ export class Step {
   async make(): Promise<Order> {
     const order = await this.#success();
     this.#sender.turn.taken(order.key);
+    this.#job.told.success(order.key);
     if (this.#secondSend) throw this.#secondSend;
     return order;
   }
 
   async #success(): Promise<Order> {
-    const { claim, saved } = this.#job;
+    const { claim, saved, told } = this.#job;
     await claim.make();
     for (let number = 0; ; ) {
       const key = await this.#keyOf(number);
       const order = await this.#end((await saved.read(key)) ?? (await this.#try(key)));
       if (!order.failure) return order;
+      told.failure(key);
       const all = await Promise.all(Array.from({ length: maxTries }, async (_, i) => saved.read(await this.#keyOf(i))));
       const next = all.findIndex((one, i) => one && (one.state === "confirmed" || i > number));
-      if (next < 0 && (number + 1 >= this.#tries || isLastTry(order))) {
+      const isLast = next < 0 && (await this.#isLastTry(order));
+      if (isLast || (next < 0 && number + 1 >= this.#tries)) {
         const cause = this.#thrown?.key === key ? this.#thrown.error : undefined;
-        throw new StepFailedError(this.#name, number + 1, order, cause);
+        throw new StepFailedError(this.#name, isLast ? undefined : number + 2, order, cause);
       }
       number = next < 0 ? number + 1 : next;
     }
@@ -107,21 +110,48 @@ export class Step {
     return `${home}step-${label}-${await digest(job, "step", this.#name, number)}`;
   }
 
+  /** Whether the step gets no try after this one, however many it has left: another of its set has won, or somebody has cancelled its call. */
+  async #isLastTry({ key, failure, unknownKey }: Order): Promise<boolean> {
+    if (failure?.reason !== "cancelled" || unknownKey) return failure?.reason === "superseded";
+    return !(await this.#job.saved.read(this.#noteOf(key)));
+  }
+
+  /** Saves a try's failure. Another run's order may land just before that and be cancelled by it, so a note first says whose wish it is. */
+  async #bar(key: string): Promise<Order> {
+    const { kestrel, keys, saved } = this.#job;
+    const order = await saved.read(key);
+    if (order) return order;
+    await kestrel.cancel(this.#noteOf(key));
+    return keys.bar(key);
+  }
+
+  #noteOf(key: string): string {
+    return `${this.#job.keys.home}barred-${handleOf(key)}`;
+  }
+
   /** Runs the function, and returns what the key then holds. If nothing has been saved, and no outage can explain that, it is a failure. */
   async #try(key: string): Promise<Order> {
-    const { keys, saved, running } = this.#job;
-    if (saved.hadFailed(key)) return keys.bar(key);
-    const now = { open: true, saving: undefined as Promise<void> | undefined, unsure: undefined as unknown };
+    const { saved, running } = this.#job;
+    if (saved.hadFailed(key)) return this.#bar(key);
+    const now = {
+      open: true,
+      saving: undefined as Promise<ProviderError | undefined> | undefined,
+      unsure: undefined as unknown,
+    };
     const send = async (call: Call) => {
-      if (!now.open) throw refusal(`the function of the step "${this.#name}" has returned: await its send`);
+      if (!now.open) {
+        const late = `the function of the step "${this.#name}" has returned: await its send`;
+        throw now.saving || now.unsure ? unknownError(late) : refusal(late);
+      }
       if (now.saving) throw this.#refuseSecondSend(key);
       now.unsure = undefined;
       now.saving = this.#save(key, call).catch((error) => {
         // A retry goes under the same key.
-        if (!isRefusal(error)) [now.saving, now.unsure] = [undefined, error];
-        throw isRefusal(error) ? refusal(String(error)) : error;
+        [now.saving, now.unsure] = [undefined, error];
+        throw error;
       });
-      await now.saving;
+      const refused = await now.saving;
+      if (refused) throw refused;
       const failure = sendError(await this.#job.signed(key));
       if (failure) throw failure;
       this.#job.given.set(handleOf(key), key);
@@ -137,13 +167,13 @@ export class Step {
       const behind = failures.findLast((failure) => reports(error, failure));
       const wasRefused = behind?.code === codes.rejected;
       this.#thrown = { key, error: wasRefused ? behind : error }; // viem puts its own words on a refusal.
-      if (!wasRefused && !isRevert(behind)) now.unsure ??= error ?? "its function threw";
+      if (!wasRefused && !(behind instanceof Revert)) now.unsure ??= error ?? "its function threw";
     }
     running.splice(running.indexOf(this.#name), 1);
     now.open = false;
     await now.saving?.catch(() => {}); // The function was told.
     // An outage is no reason to fail the step.
-    const order = now.unsure ? await saved.read(key) : await keys.bar(key);
+    const order = now.unsure ? await saved.read(key) : await this.#bar(key);
     if (!order) throw unknownError(now.unsure);
     return order;
   }
@@ -154,7 +184,8 @@ export class Step {
     return this.#secondSend;
   }
 
-  async #save(key: string, call: Call): Promise<void> {
+  /** Returns Kestrel's refusal, once no earlier send and no other run can have a call under the key. */
+  async #save(key: string, call: Call): Promise<ProviderError | undefined> {
     const { kestrel, keys, saved } = this.#job;
     const { turn, once } = this.#sender;
     const [oco, after] = await Promise.all([keys.set(...this.#set), turn.come().catch(notAVerdict)]);
@@ -163,10 +194,13 @@ export class Step {
       await kestrel.submit(request);
       saved.add(request, "step");
     } catch (error) {
-      if (!(error instanceof ConflictError)) throw error;
-      // Another run has come first, and its call is the step's.
-      if (error.problem?.order) this.#adopt(error.problem.order);
+      if (!isRefusal(error) && !(error instanceof ConflictError)) throw error;
+      const order = error instanceof ConflictError ? error.problem?.order : await this.#bar(key);
+      if (order?.unknownKey && isRefusal(error)) return refusal(String(error));
+      // Another send has come first, and its call is the step's.
+      if (order) this.#adopt(order);
     }
+    return undefined;
   }
 
   /** Waits until an order has failed, or has succeeded in a block that the script's next read will see. */

@@ -28,16 +28,41 @@ export const anyTime: Turn = { come: async () => undefined, taken() {} };
 export const failedItsTurn = ({ state, outcome, signerNamed, tries }: Order): boolean =>
   state === "failed" || (outcome === "reverted" && signerNamed === true && !tries?.some(({ open }) => open));
 
+/** The steps and guarded calls that the script believes to have succeeded. A reorg can fail them later. */
+export class Told {
+  /** Oldest first. */
+  readonly #successes = new Set<string>();
+
+  success(key: string): void {
+    this.#successes.add(key);
+  }
+
+  /** A script that hears of a reorg knows that what followed this call is in doubt too. */
+  failure(key: string): void {
+    if (!this.believes(key)) return;
+    const keys = [...this.#successes];
+    for (const doubted of keys.slice(keys.indexOf(key))) this.#successes.delete(doubted);
+  }
+
+  believes(key: string): boolean {
+    return this.#successes.has(key);
+  }
+}
+
+const hasSucceeded = ({ state, outcome }: Order) => state === "confirmed" || outcome === "succeeded";
+
 /** A send follows those that had returned when it began. Sends that overlap have no order, and can share a carrier. */
 export class Turns {
   readonly #orders: Orders;
+  readonly #told: Told;
   readonly #signer?: Address;
   /** The keys of the sends that no other follows yet. */
   readonly #last = new Set<string>();
   readonly #waits = new Map<string, Promise<Order | undefined>>();
 
-  constructor(orders: Orders, signer?: Address) {
+  constructor(orders: Orders, told: Told, signer?: Address) {
     this.#orders = orders;
+    this.#told = told;
     this.#signer = signer;
   }
 
@@ -57,10 +82,13 @@ export class Turns {
     };
   }
 
-  /** Waits until no reorg could put a new order ahead of these. It returns the one that the guard must be told of. */
+  /** Waits until no reorg could put a new order ahead of these. It returns the one that the order must name. */
   async #follow(earlier: string[]): Promise<string | undefined> {
     for (;;) {
       const successes = await Promise.all(earlier.map((key) => this.#shared(key)));
+      // The script builds on a success that is gone, so its call must fail with that one.
+      const undone = successes.find((order) => order && !hasSucceeded(order));
+      if (undone) return undone.key;
       // One key's nonces keep their order.
       const swappable = successes.flatMap((order) => (order?.state === "included" && !this.#isOwn(order) ? order : []));
       const members = swappable.filter(({ carrier }) => carrier && !this.#signer);
@@ -82,14 +110,14 @@ export class Turns {
     return wait;
   }
 
-  /** Waits until an order has had its turn. Returns it if it succeeded, and otherwise the success that it followed. */
+  /** Waits until an order has had its turn. Returns it if it succeeded or the script believes so, and otherwise the success that it followed. */
   async #lastSuccess(key: string): Promise<Order | undefined> {
     for (; ; await pause(pollMs)) {
       const order = await this.#orders.wait(key, { state: "included" });
-      const succeeded = order.state === "confirmed" || order.outcome === "succeeded";
+      const succeeded = hasSucceeded(order);
       if (!succeeded && !failedItsTurn(order)) continue;
       this.#orders.pass(key);
-      if (succeeded) return order;
+      if (succeeded || this.#told.believes(key)) return order;
       return order.after ? this.#shared(order.after) : undefined;
     }
   }

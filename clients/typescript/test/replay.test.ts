@@ -37,9 +37,10 @@ async function serve(t: TestContext, answer: (url: string) => [number, object], 
   return new Kestrel({ api: [`http://127.0.0.1:${(server.address() as AddressInfo).port}`], token: "t", timeoutMs });
 }
 
-test("a replay passes over a top-up that was seen to fail", async (t) => {
+test("a replay passes over top-ups and runs that were seen to fail", async (t) => {
+  const own = ["kestrel-top-up-9001-1", "{kestrel-watch:stops:0x1}1"];
   const kestrel = await serve(t, (url) => (url === "/v1/recovery" ? [200, { shards: [] }] : [403, {}]));
-  assert.deepEqual(await kestrel.replay({ orders: [], cancelled: [], failed: ["kestrel-top-up-9001-1"] }), []);
+  assert.deepEqual(await kestrel.replay({ orders: [], cancelled: own, failed: own }), []);
 });
 
 test("a listing says when a recovery may hide orders", async (t) => {
