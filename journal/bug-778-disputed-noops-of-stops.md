@@ -1,8 +1,8 @@
 # Bug 778: the judges dispute the time or the reason of some stops' no-ops
 
-**Found by** [three soaks](soak.md#the-soaks-of-version-8s-frozen-code) at a4b84120, which it fails. **Open.** Sixteen tries of plain stops broke `untrue_reason`. Nothing was lost or doubled.
+**Found by** [three soaks](soak.md#the-soaks-of-version-8s-frozen-code) at a4b84120, which it failed. Sixteen tries of plain stops broke `untrue_reason`. Nothing was lost or doubled.
 
-Each got its no-op 25 to 30 s after its signature, where a judge allows none for that cause before 38 s, or wants another reason. As I read the manual, Kestrel did what it says in each. Nobody else has checked that.
+Each got its no-op 25 to 30 s after its signature, where a judge allows none for that cause before 38 s, or wants another reason. An independent reviewer, a model, found the judges wrong in fifteen, and the product wrong in the last.
 
 | Tries | Seed, and who objects | The trace | What the judge wants |
 |---|---|---|---|
@@ -14,12 +14,29 @@ Each got its no-op 25 to 30 s after its signature, where a judge allows none for
 The audit names five of the eight. The chain's log shows the same for every nonce of that lane from 1249 to 1257.
 [The manual](../docs/mechanisms.md#the-clock) gives such a stop its no-op at 25 s, and `obstacle` does so on purpose. The audit has a planted violation of just that, from [bug 437](bug-437-a-pooled-stop-behind-a-gap.md).
 
-**What it costs.** Only the last row's try counts against `rearm`. A stop with `once` would fail in any of them.
+## The product's fault
 
-| Option | Verdict |
+**Cause.** [Bug 455's rule](bug-455-a-stop-that-fires-again.md) spares a stop that was kept back for a turn. But that count lives in one holder's memory, and runs only while the call is first. The reviewer brought the last row about by killing the holder after 22 s. The soak's record is gone, so its cause may have been either.
+
+**Fix.** A call whose firing block a reorg has removed is never charged for being left out. The stores name those nonces to every holder, so nothing has to be remembered.
+
+**Cost.** A stop that miners really shun gets that one try free. Its next try is checked on a block that stands, and is charged.
+
+**Test.** `TestAStopThatWasKeptBackIsNotChargedByANewHolder` fails without the fix.
+
+## The judges' faults
+
+| Tries | What the judge asked that the manual does not | The rule now | Planted on each side |
+|---|---|---|---|
+| 8 | A bump of a call whose check fails, which invariant 7 forbids. The demand that no pool hold it had guarded the early no-op, which [is deleted](bug-479-early-noop-after-a-passing-failure.md#the-early-no-op-is-deleted). | A pooled stop counts as kept back from when no block would take it at any price that it was sent with. That must be 5 s at least, and its check must have failed since. | Outbid or paying enough; a block with room just over and just under 5 s before; a trigger that held for long enough to bump |
+| 3 | That a check see a block which came after it | Blocks of the last `max_check_age` are left out | A trigger that held a second before the no-op, and as it was signed |
+| 4 | `simulation_reverted` for a call that no check was due for | The 7 s also run from when the call came to stand first | First for 10 s, and for 6 |
+
+`TestAnUnfiredStopThatIsOutbidGetsItsNoopAfter25s` takes the place of the test that was expected to fail.
+
+| Rejected | Why |
 |---|---|
-| Widen the judges for the last three rows | Built, in 1c9163d6 and 3b6bfbdf, with planted violations on either side of each new limit. The records of 2685829775 and 351104412 then pass, and the third keeps its eight. **Taken back:** these rules are less strict, and came after failing runs. |
-| Have the audit allow the first row, if the cap is under the base fee | Not built, for the same reason |
-| Let such calls wait for their deadline | Not built. The lane would stand longer for calls that no block can take, and the clock would change after the last soaks. |
+| Let the soak's judge excuse the last row, as 1c9163d6 did | The judge was right there. |
+| Let outbid stops wait for their deadline | The lane would stand longer for calls that no block can take. |
 
-**Test.** `TestOpenBug778AnUnfiredStopThatAPoolHoldsKeepsItsTryUntilItsDeadline` plays the first row, and asks for what the audit does. The other rows have no test, and the records were not kept.
+The rules for the second and third rows were first built in 1c9163d6 and 3b6bfbdf, and taken back since they came after failing runs and had no second reader.

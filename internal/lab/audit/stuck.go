@@ -226,12 +226,17 @@ func (f *chainFacts) hopeless(sent []sighting, limit uint64, from, until int64) 
 		if !kept && rejections > 0 || rejections >= leastShunned || slices.ContainsFunc(sent, func(seen sighting) bool {
 			// A cap at its limit cannot be replaced, so its tip cannot rise either.
 			spent := seen.feeCap+seen.feeCap/bumpDivisor >= limit
-			return seen.arrived < b.made && (spent || min(seen.feeCap, b.baseFee+seen.tipCap) >= b.asks(seen.gas))
+			return seen.arrived < b.made && (spent || seen.outbids(&b))
 		}) {
 			shunned++
 		}
 	}
 	return shunned >= leastShunned
+}
+
+// outbids reports whether a transaction pays what a block asked for its gas.
+func (seen *sighting) outbids(b *block) bool {
+	return min(seen.feeCap, b.baseFee+seen.tipCap) >= b.asks(seen.gas)
 }
 
 // asks returns the price at which a block would have taken so much more gas. One that could never hold it asks the least.

@@ -94,6 +94,8 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 			"it has not waited 25 s":        {2, 90, 0, 1, true, false},
 			"its trigger holds again":       {150, 250, 0, 1, true, false},
 			"its trigger held a moment ago": {2, 130, 120, 1, true, false},
+			"it held a second ago":          {2, 130, 126, 1, true, false},
+			"it holds as it is given up":    {2, 130, 130, 1, true, true},
 			"its trigger held long ago":     {2, 130, 20, 1, true, true},
 			"it held for 10 s, long ago":    {2, 170, 20, 40, true, false},
 			"the block that fired it stays": {2, 102, 2, 1, false, false},
@@ -118,34 +120,47 @@ func TestAStopGoesUnsentOnlyIfAReorgUnfiredIt(t *testing.T) {
 	})
 }
 
-func TestAnUnfiredStopIsACauseOnlyAfter25sAndIfNoNodeHoldsIt(t *testing.T) {
+func TestAnUnfiredStopIsACauseOnlyAfter25sAndIfNoBlockCouldTakeIt(t *testing.T) {
 	onlyAsADelay(t, func(t *testing.T, reason string, mayBeTrue bool) {
 		for name, c := range map[string]struct {
-			noopIn, droppedIn         uint64
-			orphaned, second, excused bool
+			// The block cheapIn has room. The trigger holds for 10 s from dipIn.
+			noopIn, droppedIn, cheapIn, dipIn uint64
+			orphaned, second, pays, excused   bool
 		}{
-			"a pool holds it":                  {noopIn: 104},
-			"only its no-op displaces it":      {noopIn: 104, droppedIn: 105},
-			"the pool has dropped it":          {noopIn: 104, droppedIn: 100, excused: true},
-			"it is dropped and given up early": {noopIn: 90, droppedIn: 4},
-			"a reorg has undone it":            {noopIn: 104, orphaned: true, excused: true},
-			"that put it back in the pool":     {noopIn: 104, orphaned: true, droppedIn: 105},
-			"that was a moment ago":            {noopIn: 24, orphaned: true},
-			"a pool holds it behind a gap":     {noopIn: 104, orphaned: true, second: true},
-			"it was dropped behind a gap":      {noopIn: 104, orphaned: true, second: true, droppedIn: 4, excused: true},
-			"a pool holds it behind a call":    {noopIn: 104, second: true},
+			"a pool holds it, and it is outbid":        {noopIn: 104, excused: true},
+			"it is outbid and given up early":          {noopIn: 90},
+			"it is outbid and could have been bumped":  {noopIn: 104, dipIn: 20},
+			"only its no-op displaces it":              {noopIn: 104, droppedIn: 105, excused: true},
+			"the pool has dropped it":                  {noopIn: 104, droppedIn: 100, excused: true},
+			"it is dropped and given up early":         {noopIn: 90, droppedIn: 4},
+			"a reorg has undone it":                    {noopIn: 104, orphaned: true, excused: true},
+			"that put it back in the pool":             {noopIn: 104, orphaned: true, droppedIn: 105, excused: true},
+			"that was a moment ago":                    {noopIn: 24, orphaned: true},
+			"it is outbid behind a gap":                {noopIn: 104, orphaned: true, second: true, excused: true},
+			"it pays enough behind a gap":              {noopIn: 104, orphaned: true, second: true, pays: true},
+			"it pays enough, but was dropped":          {noopIn: 104, orphaned: true, second: true, pays: true, droppedIn: 4, excused: true},
+			"it is outbid behind a call":               {noopIn: 104, second: true, excused: true},
+			"it pays enough behind a call":             {noopIn: 104, second: true, pays: true},
+			"it paid enough for a block just over 5 s": {noopIn: 104, second: true, cheapIn: 82, excused: true},
+			"it paid enough for one just under 5 s":    {noopIn: 104, second: true, cheapIn: 88},
 		} {
 			// Blocks are full of dearer gas, so leaving it out gives no cause by itself.
-			w := &world{change: full(150, c.noopIn+1), crashIn: 200, wickIn: 2}
+			w := &world{crashIn: 200, wickIn: 2, dipIn: c.dipIn, dipFor: 40, change: func(b *history.Block) {
+				if b.Number != c.cheapIn {
+					full(150, c.noopIn+1)(b)
+				}
+			}}
 			if c.second {
 				ahead := w.accept("ahead", 1, unguarded)
 				w.sign(ahead, original, 1)
 				ahead.mine(c.noopIn+1, client.Confirmed, "")
 			}
 			o := w.accept("k", 1, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
-			w.sign(o, original, 2)
+			call := w.sign(o, original, 2)
+			if call.droppedIn = c.droppedIn; c.pays {
+				call.TipCap = 60
+			}
 			o.final.Attempts[0].CheckedBlockHash, w.txs[0].orphaned, w.wickFor = orphanHash, c.orphaned, 100*time.Millisecond
-			w.txs[len(w.txs)-1].droppedIn = c.droppedIn
 			w.sign(o, noop, c.noopIn)
 			o.mine(c.noopIn+1, client.Failed, reason)
 			if report := must.Get(Check(w.record(t))); (report.ByRule[falseReason.name] == 0) != (c.excused && mayBeTrue) {

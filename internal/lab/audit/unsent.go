@@ -42,12 +42,32 @@ func (s *story) unheldSince(until int64) int64 {
 	return max(since, left)
 }
 
-// stayedUnfired reports whether a stop that no node held was rightly not sent: a reorg removed the block that fired it, by the time that
-// it had to be. Since then it would never have passed a check for long, and not at all in the last 5 s. It has waited as long as any call.
+// outbidSince returns since when no block would have taken a call at any price that it was sent with, or never if one after a time would have.
+func (s *story) outbidSince(from, until int64) int64 {
+	f, since := s.chain, s.last.Attempts[0].SignedAt
+	for _, seen := range f.lanes[s.last.Signer].sent[s.last.Nonce] {
+		if seen.noop {
+			continue
+		}
+		since = max(since, seen.arrived)
+		for at := f.headAt(seen.arrived) + 1; at <= f.headAt(until); at++ {
+			if b := &f.blocks[at]; seen.outbids(b) {
+				since = max(since, b.outdated)
+			}
+		}
+	}
+	if since > from {
+		return never
+	}
+	return since
+}
+
+// stayedUnfired reports whether a stop that no node held, or that was outbid, was rightly not sent or bumped: a reorg removed the block that
+// fired it, by the time that it had to be. Since then it would never have passed a check for long, and not at all in the last 5 s. It has waited as long as any call.
 func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 	fired, exists := s.chain.byHash[s.last.Attempts[0].CheckedHash]
 	signed, since := s.last.Attempts[0].SignedAt, j.waitBegan(s, gaveUp, failsFor)
-	unheld := s.unheldSince(gaveUp + j.slack(gaveUp))
+	unheld := min(s.unheldSince(gaveUp+j.slack(gaveUp)), s.outbidSince(since, gaveUp))
 	if len(s.spec.Trigger) == 0 || !exists || unheld == never || j.waitBegan(s, gaveUp, j.leastWait(s, signed, gaveUp)) < signed {
 		return false
 	}
@@ -57,7 +77,7 @@ func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 		return false
 	}
 	failedUntil := s.chain.blocks[removed].made
-	for at := removed; at <= s.chain.headAt(gaveUp); at++ {
+	for at := removed; at <= s.chain.headAt(gaveUp-int64(j.Setup.MaxCheckAge)); at++ { // Its last check need not have seen a newer block.
 		switch outdated := s.chain.blocks[at].outdated; {
 		case s.passes(at) == isFalse:
 			failedUntil = outdated

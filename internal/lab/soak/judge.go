@@ -527,6 +527,7 @@ func (c *court) lapsed(o *Order, from, to int64) bool {
 }
 
 // justLapsed reports whether a call's check failed on the head when it got its no-op, and had passed on one within failsFor.
+// A call behind a stuck nonce is not checked, so that time also runs from when it came to stand first.
 // It must also have had no chance to be mined: its check never passed for long while it was its lane's first.
 func (c *court) justLapsed(o *Order, t *tx) bool {
 	passes := func(b *block) bool { return (!o.isGated() || !b.gateLow) && !o.isRefused(b.fired, b.gateLow) }
@@ -538,7 +539,8 @@ func (c *court) justLapsed(o *Order, t *tx) bool {
 		}
 	}
 	heads := c.canonical[max(c.firstAfter(c.noops[t.slot]-int64(failsFor))-1, 0):end]
-	return chance <= resendTime && len(heads) > 0 && !passes(heads[len(heads)-1]) && slices.ContainsFunc(heads, passes)
+	isNew := first > c.noops[t.slot]-int64(failsFor) || slices.ContainsFunc(heads, passes)
+	return chance <= resendTime && len(heads) > 0 && !passes(heads[len(heads)-1]) && isNew
 }
 
 // keptBack reports whether a call's own checks kept it from being sent again for as long as it may block its lane. That takes
