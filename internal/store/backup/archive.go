@@ -26,7 +26,7 @@ const (
 	archiveFrom = 8
 	// A pass reads every ended order, so the next waits restPerPass times as long, within these bounds.
 	restPerPass, minArchiveRest, maxArchiveRest = 100, time.Minute, 6 * time.Hour
-	// passPatience ends a pass whose store hangs, or whose view has grown old.
+	// passPatience ends a pass whose store hangs. It sends nothing while it looks for the days that differ.
 	passPatience = 6 * time.Hour
 
 	daySuffix = ".jsonl.gz"
@@ -53,7 +53,7 @@ func (a *archiver) run(ctx context.Context) {
 	var trouble error
 	a.repeat(ctx, archiveTask, func() (more bool, _ error) {
 		a.mu.Lock()
-		sources := a.survey.ranked
+		sources := a.survey.level()
 		a.mu.Unlock()
 		settings, began := a.settings(), time.Now()
 		if settings.Archive == "" {
@@ -93,9 +93,6 @@ func oldestFirst(files []dayFile) []dayFile {
 
 // pass brings some files up to a store's state, and has their orders shrink that ended before due. It reports whether other files wait.
 func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order.Time) (more bool, err error) {
-	until := time.Now().Add(shrinkingPerPass)
-	ctx, cancel := context.WithTimeout(ctx, passPatience)
-	defer cancel()
 	found, err := readArchive(ctx, shelf)
 	if err != nil {
 		return false, err
@@ -138,7 +135,7 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 	if err := errors.Join(failure, shelf.writeIndex(ctx, index)); err != nil {
 		return false, err
 	}
-	if more, err = a.shrinkAll(ctx, shelf, drafts, index, until); err != nil || more || offer.More {
+	if more, err = a.shrinkAll(ctx, shelf, drafts, index, time.Now().Add(shrinkingPerPass)); err != nil || more || offer.More {
 		return err == nil, err
 	}
 	return false, found.short(shelf, offer.Shrunk)
@@ -226,13 +223,14 @@ func (a *archiver) fillDrafts(fields *bufio.Reader, index index, drafts map[dayF
 // askOf asks a store that must not have been restored since it was polled.
 func (a *archiver) askOf(ctx context.Context, store polled, r request, use func(answer, io.Reader) error) error {
 	r.Progress = a.progress()
+	ctx, alarm := withAlarm(ctx, passPatience)
 	err := a.stores.ask(ctx, store.name, r, func(said answer, rest io.Reader) error {
 		if said.Generation != store.Generation {
 			return errors.New("its generation has changed")
 		}
-		return use(said, rest)
+		return use(said, alarm.watch(rest, passPatience))
 	})
-	if err != nil {
+	if err := alarm.stop(err); err != nil {
 		return fmt.Errorf("%s: %w", store.name, err)
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -139,8 +138,6 @@ func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *dra
 	if err := cmp.Or(closed, err, shelf.expectSize(ctx, name, was.Size), ctx.Err()); err != nil {
 		return now, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadTime(content.Size()))
-	defer cancel()
 	now.Size = content.Size()
 	a.log.Debug("writing a day of the archive", "object", name, "bytes", now.Size)
 	if err := shelf.Put(ctx, name, content); err != nil || a.settings().OrderRetention == 0 {
@@ -152,10 +149,7 @@ func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *dra
 
 // expectSize takes zero for an object that is not there.
 func (s Shelf) expectSize(ctx context.Context, name string, want int64) error {
-	size, err := s.Size(ctx, name)
-	if errors.Is(err, fs.ErrNotExist) {
-		size, err = 0, nil
-	}
+	size, err := s.sizeOrZero(ctx, name)
 	if err == nil && size != want {
 		return errors.New("another process has just changed it")
 	}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"path"
@@ -59,8 +60,11 @@ func readArchive(ctx context.Context, shelf Shelf) (*listedArchive, error) {
 	stream, err := shelf.Get(ctx, shelf.prefix+indexName)
 	found := &listedArchive{index: index{}, waived: map[dayFile]bool{}, indexed: err == nil}
 	if found.indexed {
-		_ = json.NewDecoder(stream).Decode(&noted) // Without it every file is compared.
-		_ = stream.Close()
+		text, err := io.ReadAll(stream)
+		if err := errors.Join(err, stream.Close()); err != nil {
+			return nil, err
+		}
+		_ = json.Unmarshal(text, &noted) // Without it every file is compared.
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

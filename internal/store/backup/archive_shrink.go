@@ -41,12 +41,10 @@ func (a *archiver) shrink(ctx context.Context, shelf Shelf, d *draft, size int64
 		if time.Now().After(until) {
 			return count, errPassOver
 		}
-		a.mu.Lock()
-		stores := a.survey.ranked
-		a.mu.Unlock()
+		stores := a.ranked()
 		i := slices.IndexFunc(stores, func(p polled) bool { return p.Leading })
 		if i < 0 {
-			return count, errors.New("the shard has no leader")
+			return count, errors.New("no store that answers leads the shard")
 		}
 		if err := shelf.expectSize(ctx, shelf.nameOf(d.file), size); err != nil {
 			return count, err

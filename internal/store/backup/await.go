@@ -17,7 +17,7 @@ const (
 func (r Reading) awaitBase(ctx context.Context) (*catalog, error) {
 	var end uint64
 	for began, grewAt := time.Now(), time.Now(); ; {
-		found, err := r.Shelf.catalog(ctx)
+		found, err := r.awaitWitnessed(ctx)
 		if err != nil || r.OnWait == nil || r.Series != "" {
 			return found, err
 		}
@@ -33,6 +33,21 @@ func (r Reading) awaitBase(ctx context.Context) (*catalog, error) {
 		}
 		if time.Since(grewAt) >= writerSilence || time.Since(began) >= basePatience {
 			return found, nil
+		}
+		select {
+		case <-time.After(logPeriod):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// awaitWitnessed lists the shelf until it shows what a witness was told, since the listing may be late.
+func (r Reading) awaitWitnessed(ctx context.Context) (*catalog, error) {
+	for began := time.Now(); ; {
+		found, err := r.Shelf.catalog(ctx)
+		if err != nil || found.missing(r.Witnessed) == "" || time.Since(began) >= r.Shelf.ListingLag() {
+			return found, err
 		}
 		select {
 		case <-time.After(logPeriod):

@@ -75,8 +75,7 @@ func Run(ctx context.Context, node *config.Node, paths config.Paths, render Rend
 				author: &node.TLS.Certificates[0], scratch: node.DataDir, keep: func() time.Duration { return node.Current().Backup.Keep }, log: node.Log.With("shard", shard),
 			}
 			a := &archiver{writer: w, settings: func() config.Backup { return node.Current().Backup }, paths: paths, render: render}
-			writers.Go(func() { w.run(writing) })
-			writers.Go(func() { a.run(writing) })
+			writers.Go(func() { w.run(writing, a.run) })
 		}
 		to = awaitChange(ctx, node, paths, to)
 		stop()

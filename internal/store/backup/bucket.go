@@ -27,12 +27,18 @@ const (
 	readPatience, readPause = 30 * time.Second, 500 * time.Millisecond
 	// pageTimeout bounds each page of a listing. The whole of days of log may take any time.
 	pageTimeout = time.Minute
+	// listingLag is well above that of the buckets which are known to list late.
+	listingLag = 30 * time.Second
+	// An upload shows progress only as it fills the buffers on its way, which hold up to bufferedBytes. At first it is given the time
+	// to empty them at usualRate, in bytes a second, and then at half the rate each time, down to leastRate.
+	bufferedBytes, usualRate, leastRate = 8 << 20, 256 << 10, 8 << 10
 )
 
 // bucket is a Target in a store that speaks S3.
 type bucket struct {
-	client       *minio.Client
-	name, prefix string
+	// uploader sets no limit of its own on the wait for a reply.
+	client, uploader *minio.Client
+	name, prefix     string
 	// reading means that it was opened for a Reading.
 	reading bool
 	// silence, unless zero, replaces downloadSilence.
@@ -83,10 +89,19 @@ func openBucket(text string, reading bool) (*bucket, error) {
 	if reading {
 		tries = readTries
 	}
-	b.client, err = minio.New(endpoint.Host, &minio.Options{
+	options := minio.Options{
 		Creds: credentials.New(source), Secure: endpoint.Scheme == "https",
 		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: tries,
-	})
+	}
+	if b.client, err = minio.New(endpoint.Host, &options); err != nil {
+		return nil, err
+	}
+	transport, err := minio.DefaultTransport(options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.ResponseHeaderTimeout, options.Transport = 0, transport
+	b.uploader, err = minio.New(endpoint.Host, &options)
 	return b, err
 }
 
@@ -115,7 +130,19 @@ func mayPass(err error) bool {
 var errRefused = errors.New("the bucket refuses it")
 
 func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader) error {
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, content, content.Size(), minio.PutObjectOptions{SendContentMd5: true})
+	buffered := time.Duration(min(content.Size(), bufferedBytes)) * time.Second
+	for patience := callTimeout + buffered/usualRate; ; patience *= 2 {
+		if err := b.put(ctx, name, content, patience); !errors.Is(err, errSilent) || patience >= buffered/leastRate {
+			return err
+		}
+	}
+}
+
+func (b *bucket) put(ctx context.Context, name string, content *io.SectionReader, patience time.Duration) error {
+	ctx, alarm := withAlarm(ctx, patience)
+	progress := alarm.watch(readerFunc(func(sent []byte) (int, error) { return len(sent), nil }), patience)
+	_, err := b.uploader.PutObject(ctx, b.name, b.prefix+name, io.NewSectionReader(content, 0, content.Size()), content.Size(), minio.PutObjectOptions{SendContentMd5: true, Progress: progress})
+	err = alarm.stop(err)
 	if minio.ToErrorResponse(err).StatusCode/100 == 4 {
 		return fmt.Errorf("%w: %w", errRefused, err)
 	}
@@ -161,6 +188,12 @@ func (b *bucket) list(ctx context.Context, prefix string) (listed []Stored, err 
 	return listed, context.Cause(ctx) // The library ends a listing early without a word when ctx ends.
 }
 
+func (*bucket) ListingLag() time.Duration { return listingLag }
+
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	err := b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil
+	}
+	return err
 }

@@ -9,6 +9,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
@@ -78,6 +79,8 @@ func (d directory) List(_ context.Context, prefix string) (listed []Stored, err 
 	})
 	return listed, err
 }
+
+func (directory) ListingLag() time.Duration { return 0 }
 
 func (d directory) Delete(_ context.Context, name string) error {
 	err := os.RemoveAll(d.path(name))

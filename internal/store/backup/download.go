@@ -49,11 +49,23 @@ func (d *download) request() error {
 		}
 		return err
 	}
-	d.body, d.cancel = body, cancel
-	if d.offset == 0 {
-		d.etag, d.size = info.ETag, info.Size
+	if d.body, d.cancel = body, cancel; d.offset > 0 {
+		return nil
+	}
+	if d.etag, d.size = info.ETag, info.Size; d.size < 0 { // Such a reply ends as its connection does, so a cut would pass for its end.
+		if err := d.askSize(); err != nil {
+			return errors.Join(err, d.Close())
+		}
 	}
 	return nil
+}
+
+func (d *download) askSize() error {
+	info, err := d.bucket.client.StatObject(d.ctx, d.bucket.name, d.bucket.prefix+d.name, minio.StatObjectOptions{})
+	if d.size = info.Size; err == nil && info.Size < 0 {
+		return errors.New("the bucket does not give the size of what it sends")
+	}
+	return err
 }
 
 func (d *download) Read(into []byte) (int, error) {
@@ -62,18 +74,23 @@ func (d *download) Read(into []byte) (int, error) {
 		n, err := d.body.Read(into)
 		stalled.Stop()
 		switch d.offset += int64(n); {
-		case d.offset == d.size || d.size < 0 && errors.Is(err, io.EOF):
+		case d.offset == d.size:
 			return n, io.EOF
 		case err == nil || n > 0: // The next read meets the error again.
 			return n, nil
 		case try == downloadTries || d.ctx.Err() != nil:
-			return 0, fmt.Errorf("the download keeps breaking off at byte %d: %w", d.offset, err)
+			return 0, d.brokenOff(err)
 		}
 		_ = d.Close() // It has failed already.
 		if err := d.open(); err != nil {
-			return 0, err
+			return 0, d.brokenOff(err)
 		}
 	}
+}
+
+// brokenOff does not wrap its cause, whose io.EOF is no end.
+func (d *download) brokenOff(cause error) error {
+	return fmt.Errorf("the download keeps breaking off at byte %d: %s", d.offset, cause.Error())
 }
 
 func (d *download) Close() error {

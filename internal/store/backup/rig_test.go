@@ -187,6 +187,17 @@ func (r *rig) seconds(count int) {
 	}
 }
 
+// take is a poll that only these stores answer.
+func (s *survey) take(heard []polled, written uint64) {
+	for _, name := range s.ask(new(shard).names(), written) {
+		var standing Standing
+		if i := slices.IndexFunc(heard, func(p polled) bool { return p.name == name }); i >= 0 {
+			standing = heard[i].Standing
+		}
+		s.hear(name, standing)
+	}
+}
+
 // base makes the writer take a base now.
 func (r *rig) base() {
 	u := r.upkeep

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strings"
 
 	"filippo.io/age"
@@ -81,24 +82,43 @@ func appendEntries(buf []byte, entries ...replica.Entry) []byte {
 	return buf
 }
 
-// readEntries reads consecutive entries from index first on, until from ends.
-func readEntries(from io.Reader, first uint64) (entries []replica.Entry, err error) {
-	for header := make([]byte, entryHeader); ; {
-		if _, err := io.ReadFull(from, header); err == io.EOF {
-			return entries, nil
-		} else if err != nil {
+// entriesIn reads consecutive entries from index first on, until from ends. An error ends them.
+func entriesIn(from io.Reader, first uint64) iter.Seq2[replica.Entry, error] {
+	return func(yield func(replica.Entry, error) bool) {
+		for due := first; ; due++ {
+			if e, err := readEntry(from, due); err == io.EOF || !yield(e, err) || err != nil {
+				return
+			}
+		}
+	}
+}
+
+// readEntry gives a bare io.EOF only if none has begun.
+func readEntry(from io.Reader, due uint64) (e replica.Entry, _ error) {
+	header := make([]byte, entryHeader)
+	if _, err := io.ReadFull(from, header); err != nil {
+		return e, err
+	}
+	e.Index, e.Term = binary.BigEndian.Uint64(header), binary.BigEndian.Uint64(header[8:])
+	size := binary.BigEndian.Uint32(header[16:])
+	if e.Index != due || size > replica.MaxEntryBytes {
+		return e, fmt.Errorf("entry %d, of %d bytes, stands where %d is due", e.Index, size, due)
+	}
+	e.Data = make([]byte, size)
+	if _, err := io.ReadFull(from, e.Data); err != nil {
+		return e, fmt.Errorf("entry %d: %w", e.Index, err)
+	}
+	return e, nil
+}
+
+func readEntries(from io.Reader, first uint64) (entries []replica.Entry, _ error) {
+	for e, err := range entriesIn(from, first) {
+		if err != nil {
 			return nil, err
-		}
-		e, size := replica.Entry{Index: binary.BigEndian.Uint64(header), Term: binary.BigEndian.Uint64(header[8:])}, binary.BigEndian.Uint32(header[16:])
-		if due := first + uint64(len(entries)); e.Index != due || size > replica.MaxEntryBytes {
-			return nil, fmt.Errorf("entry %d, of %d bytes, stands where %d is due", e.Index, size, due)
-		}
-		e.Data = make([]byte, size)
-		if _, err := io.ReadFull(from, e.Data); err != nil {
-			return nil, fmt.Errorf("entry %d: %w", e.Index, err)
 		}
 		entries = append(entries, e)
 	}
+	return entries, nil
 }
 
 func sumOf(e replica.Entry) uint64 { return xxhash.Sum64(appendEntries(nil, e)) }

@@ -22,7 +22,7 @@ import (
 //  1. A list is written before its parts and its base, and deleted after its base.
 //  2. A part is deleted only if no list names it.
 //  3. No name is given twice, so a deletion that comes late cannot hit a new upload.
-//  4. A base is written only if, once its list was there, each part that it reuses was still vouched for: by the list
+//  4. A base is written only if, once a listing showed its list, each part that it reuses was still vouched for: by the list
 //     of another base, or by the one that brought it. So no writer can have found that part unnamed.
 
 const (

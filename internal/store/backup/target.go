@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"strings"
 	"time"
@@ -14,7 +15,7 @@ import (
 
 // Target holds objects under names with slashes.
 type Target interface {
-	// Put stores an object durably. It appears whole or not at all.
+	// Put stores an object durably. It appears whole or not at all. It takes as long as it makes progress.
 	Put(ctx context.Context, name string, content *io.SectionReader) error
 	// Get returns fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
@@ -22,6 +23,9 @@ type Target interface {
 	Size(ctx context.Context, name string) (int64, error)
 	// List returns every object under a prefix that ends in a slash.
 	List(ctx context.Context, prefix string) ([]Stored, error)
+	// ListingLag is how long a reader waits for an object that it knows of to be listed.
+	ListingLag() time.Duration
+	// Delete succeeds if there is no such object.
 	Delete(ctx context.Context, name string) error
 	// Pin returns what tells later whether the target is still the same place. A mount point without its volume is not.
 	Pin() (unmoved func() bool)
@@ -94,6 +98,17 @@ func (s Shelf) putOnce(ctx context.Context, name string, content *io.SectionRead
 		}
 	}
 	return err
+}
+
+// sizeOrZero gives zero for an object that is not there.
+func (s Shelf) sizeOrZero(ctx context.Context, name string) (int64, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	size, err := s.Size(ctx, name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return size, err
 }
 
 func (s Shelf) catalog(ctx context.Context) (*catalog, error) {

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	// minBaseRate, in bytes a second, is the slowest upload of a base that is waited for.
-	minBaseRate = 256 << 10
 	// restFactor is how many times as long as a failed read of a base a store is left alone. The
 	// failure may last, as a full disk does, and each read is of the whole state.
 	restFactor = 4
@@ -87,7 +85,7 @@ func (u *upkeep) watch(ctx context.Context, current *series, chain []object) err
 	if len(chain) == 0 {
 		return nil
 	}
-	looking, cancel := context.WithTimeout(ctx, putTimeout)
+	looking, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	harmed := slices.ContainsFunc([]object{chain[0], chain[len(chain)-1]}, func(o object) bool {
 		size, err := u.shelf.Size(looking, o.Name)
@@ -127,29 +125,25 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, sources []polled) er
 	uploaded, whole := base.Size, base.Size
 	if up != nil {
 		if err := u.writeParts(ctx, up); err != nil {
-			if errors.Is(err, errUnstocked) || errors.Is(err, fs.ErrNotExist) {
+			if errors.Is(err, errUnstocked) {
 				u.dropBase()
 			}
 			return fmt.Errorf("writing a base's parts to the target: %w", err)
 		}
-		uploaded, whole, up.pending = uploaded+up.added+up.list.content.Size(), whole+up.weight, nil
+		uploaded, whole = uploaded+up.added+up.list.content.Size(), whole+up.weight
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadTime(base.Size))
-	defer cancel()
 	if err := u.shelf.putOnce(ctx, base.Name, io.NewSectionReader(u.base.content, 0, base.Size)); err != nil {
 		return fmt.Errorf("writing a base to the target: %w", err)
 	}
-	u.dropBase()
+	if u.dropBase(); up != nil {
+		up.pending = nil
+	}
 	u.log.Info("wrote a base", "object", base.Name, "bytes", whole, "uploaded", uploaded)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	to.add(base)
 	to.inherited, to.frail, to.upload, u.failures = false, false, up, 0
 	return nil
-}
-
-func uploadTime(bytes int64) time.Duration {
-	return putTimeout + time.Duration(bytes/minBaseRate)*time.Second
 }
 
 // baseFits reports whether the base in hand is known to be of a series' history. It drops one that never will be.
@@ -176,10 +170,7 @@ func (u *upkeep) baseFits(s *series) (bool, error) {
 	return reached, nil
 }
 
-var (
-	errSilent       = errors.New("it has fallen silent")
-	errOtherHistory = errors.New("a base was of another history than the backup's log")
-)
+var errOtherHistory = errors.New("a base was of another history than the backup's log")
 
 // readBase leaves a base in hand, unless the log's goroutine has yet to find the stores or has left the series.
 func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) error {
@@ -219,24 +210,13 @@ func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) err
 // sumAt asks for the entry of a base that came without its sum.
 func (u *upkeep) sumAt(ctx context.Context, sources []polled, index uint64) (sum uint64, failure error) {
 	for _, source := range sources {
-		entries, err := u.fetchFrom(ctx, source.name, source.Generation, index)
+		entries, err := u.fetchFrom(ctx, source.name, source.Generation, index, oneEntry)
 		if len(entries) > 0 {
 			return sumOf(entries[0]), nil
 		}
 		failure = cmp.Or(failure, err)
 	}
 	return 0, errors.Join(errors.New("no store has its last entry"), failure)
-}
-
-// alarmed puts an alarm off whenever its reader is asked for more.
-type alarmed struct {
-	io.Reader
-	putOff func()
-}
-
-func (a alarmed) Read(into []byte) (int, error) {
-	a.putOff()
-	return a.Reader.Read(into)
 }
 
 // spool reads a base that is no older than the log's end, so that the log goes on from it.
@@ -246,15 +226,12 @@ func (u *upkeep) spool(ctx context.Context, store string, id seriesID, since *tr
 		return err
 	}
 	u.base = &spooled{file: file, trail: since}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	alarm := time.AfterFunc(patience, func() { cancel(errSilent) })
-	defer alarm.Stop()
+	ctx, alarm := withAlarm(ctx, patience)
 	err = u.stores.ask(ctx, store, request{Base: true, Salt: saltOf(u.recipients), Held: heldIDs(held), Progress: u.progress()}, func(a answer, state io.Reader) (err error) {
 		if a.Generation != id.generation || a.Base < since.first {
 			return errors.New("its state is behind the backup's log")
 		}
-		u.base.object, state = object{series: id, base: true, last: a.Base, sum: a.Sum}, alarmed{state, func() { alarm.Reset(patience) }}
+		u.base.object, state = object{series: id, base: true, last: a.Base, sum: a.Sum}, alarm.watch(state, patience)
 		if a.InParts {
 			if state, err = u.spoolParts(state, held); err != nil {
 				return err
@@ -266,10 +243,7 @@ func (u *upkeep) spool(ctx context.Context, store string, id seriesID, since *tr
 		}
 		return err
 	})
-	if err != nil {
-		return cmp.Or(context.Cause(ctx), err)
-	}
-	return nil
+	return alarm.stop(err)
 }
 
 // sealSpooled adds an object to the file of the base in hand.
@@ -305,7 +279,11 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 		}
 	}
 	u.foreign = found.foreign
-	lost, whole := u.lost(needed, found), true
+	lost, err := u.lost(ctx, needed, found)
+	if err != nil {
+		return err
+	}
+	whole := true
 	if current.upload != nil && len(needed) > 0 {
 		var readable bool
 		if whole, readable = current.upload.stocked(stock); !whole && !current.frail {
@@ -362,7 +340,7 @@ func (u *upkeep) delete(ctx context.Context, names []string) error {
 }
 
 // lost names the needed objects that are missing, or have another size than was written.
-func (u *upkeep) lost(needed []object, found *catalog) map[string]bool {
+func (u *upkeep) lost(ctx context.Context, needed []object, found *catalog) (map[string]bool, error) {
 	sizes, lost := map[string]int64{}, map[string]bool{}
 	for _, s := range found.series {
 		for _, o := range slices.Concat(s.bases, s.logs) {
@@ -370,10 +348,17 @@ func (u *upkeep) lost(needed []object, found *catalog) map[string]bool {
 		}
 	}
 	for _, o := range needed {
-		if size, listed := sizes[o.Name]; size != o.Size {
+		size, listed := sizes[o.Name]
+		if !listed && len(lost) == 0 { // The listing may be late. Once a base is due anyway, that no longer matters.
+			var err error
+			if size, err = u.shelf.sizeOrZero(ctx, o.Name); err != nil {
+				return nil, err
+			}
+		}
+		if size != o.Size {
 			lost[o.Name] = true
 			u.log.Error("an object is missing or torn, so a new base will be written", "object", o.Name, "listed", listed, "bytes", size, "written", o.Size)
 		}
 	}
-	return lost
+	return lost, nil
 }

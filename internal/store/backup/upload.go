@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -28,7 +29,7 @@ type upload struct {
 	// copies has the objects of each part, new or reused, and listed is the content of its list.
 	copies map[partID][]string
 	listed []byte
-	// pending has the list until that is written, and then the new objects that are not.
+	// list is written first, and then the new objects, which are pending.
 	list    *spooledObject
 	pending []*spooledObject
 	// added is the size of the new objects, and weight that of one copy of every part.
@@ -88,7 +89,10 @@ func sectionOf(content []byte) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content)))
 }
 
-var errUnstocked = errors.New("the target has lost a part of the base that was being written")
+var (
+	errUnstocked    = errors.New("the target has lost a part of the base that was being written")
+	errNotListedYet = errors.New("the target has yet to list an object that it holds")
+)
 
 // writeParts does all that must come before a base. After a failure it goes on from where it was.
 func (u *upkeep) writeParts(ctx context.Context, up *upload) error {
@@ -103,25 +107,58 @@ func (u *upkeep) writeParts(ctx context.Context, up *upload) error {
 	if err := writes.Wait(); err != nil {
 		return err
 	}
+	return u.checkParts(ctx, up)
+}
+
+// checkParts waits for a listing that is late. Other writers know of the list only by one, and a restore finds the parts by one.
+func (u *upkeep) checkParts(ctx context.Context, up *upload) error {
+	lists, err := u.shelf.listFolder(ctx, u.shelf.lists, listName, new(stock))
+	if err != nil {
+		return err
+	} else if !up.isAmong(lists) {
+		return u.whyUnlisted(ctx, up.list)
+	}
 	vouched, err := u.shelf.reusable(ctx)
 	if err != nil {
 		return err
 	}
-	for id, names := range up.copies {
-		if slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(vouched[id], name) }) {
-			return errUnstocked
-		}
+	brought := map[string]*spooledObject{}
+	for _, o := range up.pending {
+		brought[path.Base(o.name)] = o
 	}
-	_, err = u.shelf.Size(ctx, up.list.name)
-	return err
+	for id, names := range up.copies {
+		if !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(vouched[id], name) }) {
+			continue
+		}
+		for _, name := range names {
+			if brought[name] == nil {
+				return errUnstocked
+			} else if err = u.whyUnlisted(ctx, brought[name]); !errors.Is(err, errNotListedYet) {
+				break
+			}
+		}
+		return err
+	}
+	return nil
+}
+
+// whyUnlisted tells an object that was lost from one whose listing is late.
+func (u *upkeep) whyUnlisted(ctx context.Context, o *spooledObject) error {
+	size, err := u.shelf.sizeOrZero(ctx, o.name)
+	if err == nil && size == o.content.Size() {
+		return errNotListedYet
+	}
+	return cmp.Or(err, errUnstocked)
+}
+
+func (up *upload) isAmong(lists map[string]Stored) bool {
+	return lists[path.Base(up.list.name)].Size == up.list.content.Size()
 }
 
 func (u *upkeep) writeSpooled(ctx context.Context, o *spooledObject) error {
 	if o.written || ctx.Err() != nil {
 		return ctx.Err()
 	}
-	ctx, cancel := context.WithTimeout(ctx, uploadTime(uploads*o.content.Size()))
-	defer cancel()
 	err := u.shelf.putOnce(ctx, o.name, io.NewSectionReader(o.content, 0, o.content.Size()))
 	o.written = err == nil
 	return err
@@ -129,7 +166,7 @@ func (u *upkeep) writeSpooled(ctx context.Context, o *spooledObject) error {
 
 // stocked reports whether the target has every object of an upload, and whether it has one copy of each part at least.
 func (up *upload) stocked(found *stock) (whole, readable bool) {
-	whole, readable = found.lists[path.Base(up.list.name)].Size == up.list.content.Size(), true
+	whole, readable = up.isAmong(found.lists), true
 	for id, names := range up.copies {
 		readable = readable && len(found.copies[id]) > 0
 		whole = whole && !slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(found.copies[id], name) })
@@ -141,6 +178,9 @@ func (up *upload) stocked(found *stock) (whole, readable bool) {
 func (u *upkeep) sweep(ctx context.Context, found *stock, bases *catalog) error {
 	lists := slices.Sorted(maps.Keys(found.lists))
 	if u.swept != nil && slices.Equal(lists, u.swept) {
+		return nil
+	}
+	if b := u.base; b != nil && b.upload != nil && b.upload.list.written && !b.upload.isAmong(found.lists) { // Its parts may be listed first.
 		return nil
 	}
 	names, err := u.shelf.unnamed(ctx, found, bases)

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"slices"
@@ -19,13 +18,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
-const (
-	// stragglerWait is how long a poll waits for other stores, once one has answered.
-	stragglerWait = 250 * time.Millisecond
-	// askTimeout and putTimeout bound the reading and the writing of one object of the log.
-	askTimeout = 10 * time.Second
-	putTimeout = 20 * time.Second
-)
+// callTimeout bounds the calls of the target that move no object, or only a label.
+const callTimeout = 20 * time.Second
 
 var (
 	errCompacted  = errors.New("the stores' logs have moved on past the backup's end")
@@ -76,15 +70,25 @@ const (
 	tasks
 )
 
-func (w *writer) run(ctx context.Context) {
-	defer w.polls.Wait()
-	var upkeep sync.WaitGroup
-	defer upkeep.Wait()
-	upkeep.Go(func() { w.keepUp(ctx) })
+// run also runs the tasks that need the survey.
+func (w *writer) run(ctx context.Context, others ...func(context.Context)) {
 	w.poll(ctx)
+	w.polls.Wait() // The first to answer may be of a former generation.
+	defer w.polls.Wait()
+	var running sync.WaitGroup
+	defer running.Wait()
+	for _, task := range append(others, w.keepUp) {
+		running.Go(func() { task(ctx) })
+	}
+	stepped := make(chan struct{}, 1)
+	running.Go(func() { w.keepPolling(ctx, stepped) })
 	w.repeat(ctx, logTask, func() (again bool, err error) {
-		defer w.poll(ctx)
-		return w.advance(ctx)
+		again, err = w.advance(ctx)
+		select {
+		case stepped <- struct{}{}:
+		default:
+		}
+		return again, err
 	})
 }
 
@@ -132,7 +136,7 @@ func (w *writer) attach(ctx context.Context, store polled) (again bool, err erro
 		if tip.last == 0 {
 			continue
 		}
-		entries, err := w.fetch(ctx, store.Generation, tip.last)
+		entries, err := w.fetch(ctx, store.Generation, tip.last, oneEntry)
 		if err != nil && !errors.Is(err, errCompacted) {
 			return false, err
 		}
@@ -158,7 +162,7 @@ func (w *writer) follow(s *series) {
 	w.unmoved, w.unsure = w.shelf.Pin(), nil
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.series, w.tip, w.trail, w.saved, w.absent = s, s.tip(), nil, 0, false
+	w.series, w.tip, w.trail, w.saved, w.absent, w.survey.rewrites = s, s.tip(), nil, 0, false, 0
 }
 
 // present returns an error if the target lacks a series' label and its base, as a mount point does without its volume.
@@ -167,7 +171,7 @@ func (w *writer) present(ctx context.Context, s *series) error {
 	if s.label == nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, putTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	w.mu.Lock()
 	bases := slices.Clone(s.bases)
@@ -187,38 +191,6 @@ func (w *writer) present(ctx context.Context, s *series) error {
 	return err
 }
 
-// poll tells every store how far the backup reaches, and learns where they stand.
-func (w *writer) poll(ctx context.Context) {
-	r, names := request{Progress: w.progress()}, w.stores.names()
-	answers := make(chan *polled, len(names))
-	for _, name := range names {
-		w.polls.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, askTimeout)
-			defer cancel()
-			var store *polled
-			err := w.stores.ask(ctx, name, r, func(a answer, _ io.Reader) error { store = &polled{name, a.Standing}; return nil })
-			if answers <- store; err != nil {
-				w.log.Debug("a store did not answer", "store", name, "error", err)
-			}
-		})
-	}
-	var heard []polled
-	var stragglers <-chan time.Time
-	for left := len(names); left > 0; left-- {
-		select {
-		case store := <-answers:
-			if store != nil {
-				heard, stragglers = append(heard, *store), cmp.Or(stragglers, time.After(stragglerWait))
-			}
-		case <-stragglers:
-			left = 0
-		}
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.survey.take(heard, w.tip.last)
-}
-
 func (w *writer) progress() progress {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -233,10 +205,11 @@ func (w *writer) progress() progress {
 
 // advance writes the log's next object, in a new series if it cannot follow the last. It reports whether more is waiting.
 func (w *writer) advance(ctx context.Context) (again bool, err error) {
-	if len(w.survey.ranked) == 0 {
+	stores := w.ranked()
+	if len(stores) == 0 {
 		return false, errors.New("no store of the shard answers and has passed its restart gate; --log-level debug says why")
 	}
-	best := w.survey.ranked[0]
+	best := stores[0]
 	if w.series == nil || w.series.generation != best.Generation {
 		return w.attach(ctx, best)
 	}
@@ -249,17 +222,17 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 		err := w.putUnsure(ctx, w.series)
 		return err == nil, err
 	}
-	entries, err := w.fetch(ctx, best.Generation, cmp.Or(w.tip.last, best.Commit, 1))
+	entries, err := w.fetch(ctx, best.Generation, cmp.Or(w.tip.last, best.Commit, 1), allEntries)
 	parent := Point{w.series.number, w.series.generation, best.Commit}
 	w.mu.Lock()
-	end := w.series.end()
+	end, wentBack := w.series.end(), w.survey.wentBack()
 	w.mu.Unlock()
 	switch {
 	case w.tip.last == 0 && len(entries) > 0:
 		return w.put(ctx, w.series, entries)
 	case w.tip.last == 0:
 		return false, err
-	case w.survey.wentBack() || len(entries) > 0 && sumOf(entries[0]) != w.tip.sum:
+	case wentBack || len(entries) > 0 && sumOf(entries[0]) != w.tip.sum:
 		err, parent = errForked, Point{}
 	case errors.Is(err, errCompacted):
 	case len(entries) == 0:
@@ -269,9 +242,11 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 	case end > w.tip.last: // Version 4 wrote such bases, and a target may lose its newest logs.
 		err, parent.Index = errAhead, max(parent.Index, end)
 	case len(entries) == 1:
-		return false, nil
+		return false, err
 	default:
-		return w.put(ctx, w.series, entries[1:])
+		cutShort := err != nil
+		full, err := w.put(ctx, w.series, entries[1:])
+		return err == nil && (full || cutShort), err
 	}
 	found, listErr := w.shelf.catalog(ctx)
 	if listErr != nil {
@@ -282,9 +257,15 @@ func (w *writer) advance(ctx context.Context) (again bool, err error) {
 
 // begin starts a new series. Its log starts at a store's newest commit, and the upkeep then gives it a base.
 func (w *writer) begin(ctx context.Context, found *catalog, store polled, parent Point, why error) (again bool, err error) {
-	id := seriesID{cmp.Or(found.newest(), &series{}).number + 1, store.Generation, errors.Is(why, errForked)}
+	newest := cmp.Or(found.newest(), &series{}).number
+	w.mu.Lock()
+	if w.series != nil && !w.absent { // The listing may be late.
+		newest = max(newest, w.series.number)
+	}
+	w.mu.Unlock()
+	id := seriesID{newest + 1, store.Generation, errors.Is(why, errForked)}
 	l := label{series: id, parent: parent, keys: digestOf(w.recipients), writer: writerName(w.host)}.named(w.shelf.prefix)
-	ctx, cancel := context.WithTimeout(ctx, putTimeout)
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := w.shelf.reserve(ctx, l); err != nil {
 		return false, err
@@ -296,36 +277,6 @@ func (w *writer) begin(ctx context.Context, found *catalog, store polled, parent
 	w.log.Log(ctx, level, "a new series begins", "series", id.number, "generation", id.generation, "cause", why)
 	w.follow(&series{seriesID: id, label: &l})
 	return true, nil
-}
-
-// fetch returns entries from the best store that has them. The error is errCompacted only if none has.
-func (w *writer) fetch(ctx context.Context, generation, from uint64) (_ []replica.Entry, failure error) {
-	for _, store := range w.survey.ranked {
-		entries, err := w.fetchFrom(ctx, store.name, generation, from)
-		if err == nil {
-			return entries, nil
-		}
-		if failure == nil || !errors.Is(err, errCompacted) {
-			failure = fmt.Errorf("%s: %w", store.name, err)
-		}
-	}
-	return nil, failure
-}
-
-func (w *writer) fetchFrom(ctx context.Context, store string, generation, from uint64) (entries []replica.Entry, err error) {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
-	defer cancel()
-	err = w.stores.ask(ctx, store, request{From: from, Progress: w.progress()}, func(a answer, rest io.Reader) (err error) {
-		switch {
-		case a.Generation != generation:
-			return errors.New("its generation has changed")
-		case a.Compacted:
-			return errCompacted
-		}
-		entries, err = readEntries(rest, from)
-		return err
-	})
-	return entries, err
 }
 
 // hasKeysOf reports whether a series is known to be encrypted to the present keys.
@@ -359,8 +310,6 @@ func (w *writer) put(ctx context.Context, to *series, entries []replica.Entry) (
 }
 
 func (w *writer) putUnsure(ctx context.Context, to *series) error {
-	ctx, cancel := context.WithTimeout(ctx, putTimeout)
-	defer cancel()
 	log := w.unsure
 	if err := w.shelf.putOnce(ctx, log.Name, sectionOf(log.sealed)); err != nil {
 		return fmt.Errorf("writing to the target: %w", err)
