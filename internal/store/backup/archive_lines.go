@@ -48,7 +48,7 @@ func (s Shelf) lines(ctx context.Context, name string) iter.Seq2[*line, error] {
 		unzipped, err := gzip.NewReader(stream)
 		for texts := bufio.NewReader(unzipped); err == nil; {
 			next := new(line)
-			if next.text, err = texts.ReadBytes('\n'); len(next.text) == 0 && err == io.EOF {
+			if next.text, err = texts.ReadBytes('\n'); len(next.text) == 0 && err == io.EOF { //nolint:errorlint // One that is wrapped is a failure.
 				return
 			} else if err = cmp.Or(err, json.Unmarshal(next.text, next)); err == nil && !yield(next, nil) {
 				return

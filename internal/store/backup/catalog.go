@@ -72,6 +72,12 @@ func (c *catalog) newest() *series {
 	return c.series[len(c.series)-1]
 }
 
+func (c *catalog) hasBase(name string) bool {
+	return slices.ContainsFunc(c.series, func(s *series) bool {
+		return slices.ContainsFunc(s.bases, func(base object) bool { return base.Name == name })
+	})
+}
+
 func (s *series) add(o object) {
 	if o.base {
 		s.bases = append(slices.DeleteFunc(s.bases, func(old object) bool { return old.Name == o.Name }), o)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// chunkSilence is how long a store may take over the next chunk of its log.
+	// chunkSilence is how long a store may take over the next chunk of its log, once the others have had their turn.
 	chunkSilence = 30 * time.Second
 	// readTurn is how long the log is read before what has come is written. Another store then has its turn, and may be faster.
 	readTurn = 5 * time.Second
@@ -33,11 +33,16 @@ func (w *writer) fetch(ctx context.Context, generation, from uint64, want int) (
 	}
 	var failures []fetchFailure
 	for _, store := range stores {
-		got, err := w.fetchFrom(ctx, store.name, generation, from, want)
-		failure := fetchFailure{polled: store, err: err}
+		w.mu.Lock()
+		demoted, patience := w.survey.isDemoted(store.name), readTurn
+		w.mu.Unlock()
+		if demoted {
+			patience = chunkSilence
+		}
+		got, err := w.fetchFrom(ctx, store.name, generation, from, want, patience)
 		if err != nil && !errors.Is(err, errCompacted) {
 			w.mu.Lock()
-			failure.lasting = w.survey.demote(store.name)
+			w.survey.demote(store.name)
 			w.mu.Unlock()
 		}
 		if len(got) >= enough {
@@ -46,7 +51,7 @@ func (w *writer) fetch(ctx context.Context, generation, from uint64, want int) (
 			entries = got
 		}
 		if err != nil {
-			failures = append(failures, failure)
+			failures = append(failures, fetchFailure{store, err, demoted})
 		}
 	}
 	if len(failures) < len(stores) { // A store that has nothing more is no loss.
@@ -79,7 +84,7 @@ func (f fetchFailure) precedence() int {
 }
 
 // fetchFrom keeps the entries that came before an error.
-func (w *writer) fetchFrom(ctx context.Context, store string, generation, from uint64, want int) (entries []replica.Entry, _ error) {
+func (w *writer) fetchFrom(ctx context.Context, store string, generation, from uint64, want int, patience time.Duration) (entries []replica.Entry, _ error) {
 	ctx, alarm := withAlarm(ctx, askTimeout)
 	err := w.stores.ask(ctx, store, request{From: from, Progress: w.progress()}, func(a answer, rest io.Reader) error {
 		switch {
@@ -89,7 +94,7 @@ func (w *writer) fetchFrom(ctx context.Context, store string, generation, from u
 			return errCompacted
 		}
 		began := time.Now()
-		for e, err := range entriesIn(alarm.watch(rest, chunkSilence), from) {
+		for e, err := range entriesIn(alarm.watch(rest, patience), from) {
 			if err != nil {
 				return err
 			}

@@ -2,10 +2,12 @@ package backup
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"path"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -26,7 +28,7 @@ type world struct {
 	random *rand.Rand
 }
 
-// run commits four entries a second.
+// run commits four entries a second at its start and its end. In between the shard is nearly idle, which keeps the test short.
 func (w *world) run(length time.Duration, backedUp bool) {
 	if backedUp {
 		w.restart()
@@ -36,11 +38,14 @@ func (w *world) run(length time.Duration, backedUp bool) {
 		defer synctest.Wait()
 		defer stop()
 	}
-	for range 4 * length / time.Second {
-		w.shard.mu.Lock()
-		w.commit(1)
-		w.shard.mu.Unlock()
-		time.Sleep(time.Second / 4)
+	const busy, quarter = 12 * time.Second, time.Second / 4
+	for at := time.Duration(0); at < length; at += quarter {
+		if at < busy || at >= length-busy || at%busy == 0 {
+			w.shard.mu.Lock()
+			w.commit(1)
+			w.shard.mu.Unlock()
+		}
+		time.Sleep(quarter)
 	}
 }
 
@@ -62,30 +67,32 @@ func (w *world) eachStore(change func(*farStore)) {
 
 // Each trouble lasts for good. Those of one store spare the leader, so some store always has the whole log.
 var troubles = []struct {
-	name  string
-	begin func(*world, *farStore)
+	name string
+	// movesOn means that the trouble is worst once the stores have dropped their logs.
+	movesOn bool
+	begin   func(*world, *farStore)
 }{
-	{"a store is cut off from the others", func(w *world, s *farStore) { s.stuckAt = uint64(len(w.shard.log)) - w.random.Uint64N(12) }},
-	{"a store is cut off just where the backup ends", func(w *world, s *farStore) { s.stuckAt = w.upkeep.tip.last }},
-	{"the only near store is behind its gate", func(w *world, s *farStore) {
+	{"a store is cut off from the others", true, func(w *world, s *farStore) { s.stuckAt = uint64(len(w.shard.log)) - w.random.Uint64N(12) }},
+	{"a store is cut off just where the backup ends", true, func(w *world, s *farStore) { s.stuckAt = w.upkeep.tip.last }},
+	{"the only near store is behind its gate", false, func(w *world, s *farStore) {
 		w.eachStore(func(far *farStore) { far.roundTrip = 600 * time.Millisecond })
 		s.roundTrip, s.shut = 0, true
 	}},
-	{"the only near store is cut off", func(w *world, s *farStore) {
+	{"the only near store is cut off", false, func(w *world, s *farStore) {
 		w.eachStore(func(far *farStore) { far.roundTrip = 90 * time.Millisecond })
 		s.roundTrip, s.stuckAt = 0, w.upkeep.tip.last
 	}},
-	{"the leader is far", func(w *world, _ *farStore) { w.stores.all[0].roundTrip = 800 * time.Millisecond }},
-	{"every link is slow", func(w *world, _ *farStore) { w.eachStore(func(s *farStore) { s.rate = 32 << 10 }) }},
-	{"one link is slow", func(_ *world, s *farStore) { s.rate, s.roundTrip = 16<<10, 300*time.Millisecond }},
-	{"every link keeps breaking", func(w *world, _ *farStore) { w.eachStore(func(s *farStore) { s.cutAt = 600 << 10 }) }},
-	{"a store cannot read its log", func(_ *world, s *farStore) { s.unreadable = true }},
-	{"a store hangs", func(_ *world, s *farStore) { s.hangs = true }},
-	{"the bucket is slow", func(w *world, _ *farStore) { w.bucket.rate = 32 << 10 }},
-	{"the bucket is slow behind a buffer", func(w *world, _ *farStore) { w.bucket.rate, w.bucket.buffered = 32<<10, true }},
-	{"the bucket lists late", func(w *world, _ *farStore) { w.bucket.lag = func(string) time.Duration { return 7 * time.Second } }},
-	{"the bucket shows parts before their list", func(w *world, _ *farStore) { w.listsLate("-lists/") }},
-	{"the bucket shows a list before its parts", func(w *world, _ *farStore) { w.listsLate("-parts/") }},
+	{"the leader is far", false, func(w *world, _ *farStore) { w.stores.all[0].roundTrip = 800 * time.Millisecond }},
+	{"every link is slow", false, func(w *world, _ *farStore) { w.eachStore(func(s *farStore) { s.rate = 32 << 10 }) }},
+	{"one link is slow", false, func(_ *world, s *farStore) { s.rate, s.roundTrip = 16<<10, 300*time.Millisecond }},
+	{"every link keeps breaking", false, func(w *world, _ *farStore) { w.eachStore(func(s *farStore) { s.cutAt = 600 << 10 }) }},
+	{"a store cannot read its log", true, func(_ *world, s *farStore) { s.unreadable = true }},
+	{"a store hangs", false, func(_ *world, s *farStore) { s.hangs = true }},
+	{"the bucket is slow", false, func(w *world, _ *farStore) { w.bucket.rate = 32 << 10 }},
+	{"the bucket is slow behind a buffer", false, func(w *world, _ *farStore) { w.bucket.rate, w.bucket.buffered = 32<<10, true }},
+	{"the bucket lists late", false, func(w *world, _ *farStore) { w.bucket.lag = func(string) time.Duration { return 7 * time.Second } }},
+	{"the bucket shows parts before their list", false, func(w *world, _ *farStore) { w.listsLate("-lists/") }},
+	{"the bucket shows a list before its parts", true, func(w *world, _ *farStore) { w.listsLate("-parts/") }},
 }
 
 func (w *world) listsLate(folder string) {
@@ -105,7 +112,7 @@ func judge(t *testing.T, seed uint64, movesOn bool, length time.Duration, chosen
 		w.rig = newRig(t, w.bucket.target())
 		w.stores, w.keep = &farStores{shard: w.shard}, 10*time.Second
 		for range 2 {
-			w.run(4*time.Second, true)
+			w.run(4500*time.Millisecond, true) // It stops between two steps, and so leaves no list without its base.
 		}
 		for i, which := range chosen {
 			t.Log(troubles[which].name)
@@ -126,12 +133,21 @@ func judge(t *testing.T, seed uint64, movesOn bool, length time.Duration, chosen
 		if err != nil || len(reached.Damage) > 0 || string(sink.text) != w.shard.state(reached.At.Index) {
 			t.Fatalf("a restore gives %+v and %v; the backup says %+v", reached, err, told)
 		}
-		if behind := time.Duration(uint64(len(w.shard.log))-reached.At.Index) * time.Second / 4; behind >= lateAfter || told.Broken {
-			t.Fatalf("the backup is %s behind, and says %+v", behind, told)
+		if behind := uint64(len(w.shard.log)) - reached.At.Index; behind > 4*10 || told.Broken {
+			t.Fatalf("the backup is %d entries behind, and says %+v", behind, told)
 		}
 		bases := w.bucket.held("/base-")
 		if reached.Base < before || reached.From.Series != series || len(bases) != basesKept || len(w.bucket.held("-lists/")) != basesKept {
 			t.Errorf("a restore gives %+v, with %d bases and %d lists left; the backup says %+v", reached, len(bases), len(w.bucket.held("-lists/")), told)
+		}
+		named := map[string]bool{}
+		for _, list := range w.bucket.held("-lists/") {
+			for _, part := range must.Get(w.shelf().readList(t.Context(), path.Base(list.Key))) {
+				named[part] = true
+			}
+		}
+		if parts := len(w.bucket.held("-parts/")); parts != len(named) {
+			t.Errorf("%d parts are left, and %d are named", parts, len(named))
 		}
 		if older, _ := parseObject(w.shelf().prefix, Stored{Name: bases[0].Key}); older.last >= before {
 			t.Errorf("it has written several bases, as if the target had lost something")
@@ -142,22 +158,31 @@ func judge(t *testing.T, seed uint64, movesOn bool, length time.Duration, chosen
 // Bugs 833 to 836 and 890.
 func TestTheBackupGoesOnWhileAnyStoreHasMore(t *testing.T) {
 	for i, trouble := range troubles {
-		for _, movesOn := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s, logs dropped %t", trouble.name, movesOn), func(t *testing.T) {
-				t.Parallel()
-				judge(t, 0, movesOn, 4*time.Minute, i)
-			})
-		}
+		t.Run(trouble.name, func(t *testing.T) { judge(t, 0, trouble.movesOn, 3*time.Minute, i) })
 	}
 }
 
+var troubleSeeds = flag.Uint64("trouble-seeds", 4, "how many mixes of troubles to try")
+
 func TestTheBackupGoesOnAmongSeveralTroubles(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range *troubleSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
 			judge(t, seed, seed%2 == 0, 7*time.Minute, rand.New(rand.NewPCG(seed, 1)).Perm(len(troubles))[:4]...)
 		})
 	}
+}
+
+func TestTheLogsOfABaseThatIsNotListedYetAreKept(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := newFarBucket()
+		r := newRig(t, b.target())
+		r.authors, r.keep = nil, 0
+		r.seconds(3)
+		b.lag = func(name string) time.Duration { return time.Duration(strings.Count(name, "/base-")) * time.Second }
+		r.inspect()
+		time.Sleep(time.Second)
+		r.expectWhole(1)
+	})
 }
 
 func TestAnUploadThatStandsStillFails(t *testing.T) {
@@ -168,6 +193,19 @@ func TestAnUploadThatStandsStillFails(t *testing.T) {
 			t.Errorf("after %s came %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestAFailedUploadWastesLittleOfALongLog(t *testing.T) {
+	r := newRig(t, newMemory())
+	r.seconds(1)
+	r.commit(3)
+	for i := 3; i < 6; i++ {
+		r.shard.log[i].Data = make([]byte, logObjectBytes)
+	}
+	r.target.Target = &interrupted{Target: r.target.Target, calls: 2, before: func() error { return io.ErrClosedPipe }}
+	if err := r.second(); err == nil || r.upkeep.progress().Saved != 5 {
+		t.Errorf("it says %v and %+v", err, r.upkeep.progress())
+	}
 }
 
 // Bug 890.

@@ -86,7 +86,7 @@ func appendEntries(buf []byte, entries ...replica.Entry) []byte {
 func entriesIn(from io.Reader, first uint64) iter.Seq2[replica.Entry, error] {
 	return func(yield func(replica.Entry, error) bool) {
 		for due := first; ; due++ {
-			if e, err := readEntry(from, due); err == io.EOF || !yield(e, err) || err != nil {
+			if e, err := readEntry(from, due); err == io.EOF || !yield(e, err) || err != nil { //nolint:errorlint // One that is wrapped is a failure.
 				return
 			}
 		}

@@ -19,7 +19,7 @@ import (
 
 const (
 	chunkBytes = 256 << 10
-	// maxLogBytes is about the most log in one answer, and so in one object.
+	// maxLogBytes is about the most log in one answer.
 	maxLogBytes = 16 << 20
 	// sendRate, in bytes a second, leaves a store's disk and network room for commits.
 	sendRate = 64 << 20

@@ -199,9 +199,13 @@ func (s Shelf) unnamed(ctx context.Context, found *stock, bases *catalog) (names
 			err = cmp.Or(err, errMoved)
 		}
 	}
-	for list := range bases.based() {
-		if !read[list] {
-			err = cmp.Or(err, errUnlisted)
+	for _, series := range bases.series {
+		for _, base := range series.bases {
+			if base.list != "" && !read[base.list] && err == nil {
+				if _, absent := s.Size(ctx, base.Name); !errors.Is(absent, fs.ErrNotExist) { // One that was deleted may still be listed.
+					err = cmp.Or(absent, errUnlisted)
+				}
+			}
 		}
 	}
 	for name, stored := range found.parts {

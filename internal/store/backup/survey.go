@@ -79,13 +79,16 @@ func (s *survey) hear(name string, standing Standing) {
 	}
 }
 
-// demote gives the other stores their turn. It reports whether this one had been demoted already.
-func (s *survey) demote(name string) (again bool) {
+// demote gives the other stores their turn.
+func (s *survey) demote(name string) {
 	if store := s.stores[name]; store != nil {
-		again, store.demoted = store.demoted > 0, demotedPolls
+		store.demoted = demotedPolls
 		s.rank()
 	}
-	return again
+}
+
+func (s *survey) isDemoted(name string) bool {
+	return s.stores[name] != nil && s.stores[name].demoted > 0
 }
 
 // rank puts a follower before its equal that leads, which spares the leader.

@@ -210,7 +210,7 @@ func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) err
 // sumAt asks for the entry of a base that came without its sum.
 func (u *upkeep) sumAt(ctx context.Context, sources []polled, index uint64) (sum uint64, failure error) {
 	for _, source := range sources {
-		entries, err := u.fetchFrom(ctx, source.name, source.Generation, index, oneEntry)
+		entries, err := u.fetchFrom(ctx, source.name, source.Generation, index, oneEntry, chunkSilence)
 		if len(entries) > 0 {
 			return sumOf(entries[0]), nil
 		}
@@ -302,6 +302,9 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 		if len(needed) > 0 && gone(needed[0]) {
 			current.bases = nil
 		}
+		return nil
+	}
+	if !found.hasBase(needed[0].Name) { // The listing is late, and the logs that follow that base would seem of no use.
 		return nil
 	}
 	if err := u.prune(ctx, found, stock, current.seriesID); err != nil {

@@ -18,8 +18,12 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/store/replica"
 )
 
-// callTimeout bounds the calls of the target that move no object, or only a label.
-const callTimeout = 20 * time.Second
+const (
+	// callTimeout bounds the calls of the target that move no object, or only a label.
+	callTimeout = 20 * time.Second
+	// logObjectBytes is about the most log in one object, and so the most that a failed upload or a restart wastes.
+	logObjectBytes = 4 << 20
+)
 
 var (
 	errCompacted  = errors.New("the stores' logs have moved on past the backup's end")
@@ -291,22 +295,33 @@ type sealedLog struct {
 	sums   []uint64
 }
 
-// put reports whether the object was full.
-func (w *writer) put(ctx context.Context, to *series, entries []replica.Entry) (full bool, err error) {
+// put reports whether there were so many entries that more may be waiting.
+func (w *writer) put(ctx context.Context, to *series, entries []replica.Entry) (full bool, _ error) {
+	first, size, total := 0, 0, 0
+	for i, e := range entries {
+		if size += entryHeader + len(e.Data); size >= logObjectBytes || i == len(entries)-1 {
+			if err := w.putLog(ctx, to, entries[first:i+1]); err != nil {
+				return false, err
+			}
+			first, size, total = i+1, 0, total+size
+		}
+	}
+	return total > maxLogBytes/2, nil
+}
+
+func (w *writer) putLog(ctx context.Context, to *series, entries []replica.Entry) error {
 	last := entries[len(entries)-1]
 	log := &sealedLog{object: object{series: to.seriesID, first: entries[0].Index, last: last.Index, sum: sumOf(last)}.named(w.shelf.prefix)}
-	content := appendEntries(nil, entries...)
 	var sealed bytes.Buffer
-	if err := seal(&sealed, log.Name, w.recipients, w.author, bytes.NewReader(content)); err != nil {
-		return false, err
+	if err := seal(&sealed, log.Name, w.recipients, w.author, bytes.NewReader(appendEntries(nil, entries...))); err != nil {
+		return err
 	}
 	log.sealed, log.Size = sealed.Bytes(), int64(sealed.Len())
 	for _, e := range entries {
 		log.sums = append(log.sums, sumOf(e))
 	}
 	w.unsure = log
-	err = w.putUnsure(ctx, to)
-	return err == nil && len(content) > maxLogBytes/2, err
+	return w.putUnsure(ctx, to)
 }
 
 func (w *writer) putUnsure(ctx context.Context, to *series) error {
