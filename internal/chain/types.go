@@ -100,6 +100,8 @@ type Head struct {
 	GasUsed  uint64
 	// Time is the block's timestamp, in Unix seconds.
 	Time uint64
+	// Backed, unless zero, is the highest block that a second endpoint has. This one is further ahead of it than their timestamps allow, so its number may be false.
+	Backed order.BlockRef
 }
 
 // Query is one read of a block's state.

@@ -199,6 +199,7 @@ func (s *Set) chooseHead(now time.Time) {
 		return
 	}
 	s.head, s.expires = best.highest.Head, s.born(&best.highest).Add(s.profile.MaxHeadAge)
+	s.head.Backed = s.backedInstead(best)
 	if unconfirmed := best.confirmed.Add(maxSilence); !s.profile.EmptyBlocks && (unconfirmed.Before(s.expires) || s.showsIdle(best, now)) {
 		s.expires = unconfirmed
 	}

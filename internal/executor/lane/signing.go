@@ -82,10 +82,25 @@ func (l *Lane) sign(j *job, txs []wire.Unsigned) {
 		return
 	}
 	l.mark(txs)
-	j.request = &wire.Sign{Lane: l.state.ID, Epoch: l.state.Epoch, Write: j.id, Stamp: j.stamp, Checked: j.head.BlockRef, Txs: txs, Priority: j.priority}
+	j.request = &wire.Sign{Lane: l.state.ID, Epoch: l.state.Epoch, Write: j.id, Stamp: j.stamp, Checked: signedAt(&j.head, txs), Txs: txs, Priority: j.priority}
 	j.askedAt, j.hedgeAt = l.now, l.now+l.hedgeDelay(j)
 	l.signing.jobs = append(l.signing.jobs, j)
 	l.world.Sign(j.request, false, nil)
+}
+
+// signedAt returns the block that the journal is to name for some transactions. That is the head, unless its number may be false.
+func signedAt(head *chain.Head, txs []wire.Unsigned) order.BlockRef {
+	var agreed order.BlockRef
+	for i := range txs {
+		tx := &txs[i]
+		if head.Backed == (order.BlockRef{}) || tx.Kind != order.Noop && tx.Agreed == (order.BlockRef{}) { // A quorum has passed that one on the head.
+			return head.BlockRef
+		}
+		if tx.Agreed.Number >= agreed.Number {
+			agreed = tx.Agreed
+		}
+	}
+	return cmp.Or(agreed, head.Backed)
 }
 
 func (l *Lane) hedgeDelay(j *job) time.Duration { return l.signing.hedge.Delay(len(j.request.Txs)) }

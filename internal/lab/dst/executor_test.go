@@ -289,23 +289,32 @@ func (h *heldLane) Read(id uint64, at order.BlockRef, queries []chain.Query) {
 		h.read(endpoint.Check, at, queries, h.w.tuning.MaxCheckAge, func(answers []chain.Answer) {
 			answers = h.completeCalls(answers, at, queries)
 			for i := range answers {
-				if call := queries[i].Call; answers[i].Status == chain.Answered && isTransfer(call) {
-					made := read{at.Hash, string(transferName(call))}
-					h.reads[made] = max(h.reads[made], began)
-				}
-				if answers[i].Status != chain.Answered || len(queries[i].Call.Data) == 0 {
+				if answers[i].Status != chain.Answered {
 					continue
 				}
-				for _, data := range readsIn(queries[i].Call) {
-					// A condition is known by its stem, and a call by all that is signed.
-					for _, made := range []read{{at.Hash, string(data)}, {at.Hash, stem(data)}} {
-						h.reads[made] = max(h.reads[made], began)
-					}
+				h.noteRead(at, queries[i].Call, began)
+				if earlier := answers[i].Earlier; earlier != nil && earlier.Status == chain.Answered {
+					h.noteRead(earlier.Block, queries[i].Call, began)
 				}
 			}
 			answer(answers)
 		})
 	})
+}
+
+// noteRead takes a call that was sent at a time, and answered for a block.
+func (h *heldLane) noteRead(at order.BlockRef, call order.Call, sent time.Duration) {
+	note := func(data string) { h.reads[read{at.Hash, data}] = max(h.reads[read{at.Hash, data}], sent) }
+	if isTransfer(call) {
+		note(string(transferName(call)))
+	}
+	if len(call.Data) == 0 {
+		return
+	}
+	for _, data := range readsIn(call) { // A condition is known by its stem, and a call by all that is signed.
+		note(string(data))
+		note(stem(data))
+	}
 }
 
 func (h *heldLane) AskServed(id uint64) {
