@@ -71,14 +71,26 @@ func (t *Try) Spent() *uint256.Int {
 	return t.Inclusion.Spent(t.Seat.RunsFirst(), t.Seat != nil && t.Seat.PaysSkips, t.Seat.overhead() != nil)
 }
 
-// PriceOfSkips returns the lowest Price of the skips that an order's MaxFee has paid for, or zero.
-func (o *Order) PriceOfSkips() (lowest uint64) {
+// PriceOfVainTries returns the lowest price that an order's MaxFee had to allow for the skips and reverts that it has paid for, or zero.
+func (o *Order) PriceOfVainTries() (lowest uint64) {
 	for i := range o.Tries {
-		if try := &o.Tries[i]; try.Seat != nil && try.Seat.Price != 0 && try.Inclusion.isOwnSkip() {
-			lowest = min(cmp.Or(lowest, try.Seat.Price), try.Seat.Price)
+		if price := o.Tries[i].priceInVain(); price != 0 {
+			lowest = min(cmp.Or(lowest, price), price)
 		}
 	}
 	return lowest
+}
+
+// priceInVain is zero for any other try. One with no Price needed an eighth more than it paid.
+func (t *Try) priceInVain() uint64 {
+	switch in := &t.Inclusion; {
+	case t.Seat != nil && t.Seat.Price != 0 && (in.isOwnSkip() || t.CountsAsRevert()):
+		return t.Seat.Price
+	case t.CountsAsRevert():
+		price, _ := new(uint256.Int).MulDivOverflow(&in.Fee, uint256.NewInt(9), uint256.NewInt(8*in.GasUsed))
+		return price.Uint64()
+	}
+	return 0
 }
 
 // CostAt returns the most that a guarded try can take of its order's MaxFee, at a price for gas.

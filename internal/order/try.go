@@ -98,14 +98,18 @@ func (t *Try) CountsAsNoop() bool {
 // CountsAsRevert reports whether a try counts against its order's Retries and MaxFee.
 func (t *Try) CountsAsRevert() bool { return t.Inclusion.RanInVain() && t.Seat.RunsFirst() }
 
+// outlastsSpikesFrom is the first version whose reverts leave an order to wait for a lower price. The leader ends that wait.
+const outlastsSpikesFrom = 9
+
 // MayTryAfterRevert reports whether an order whose call has reverted may have another try. What its max_fee leaves must allow
-// one like it to be signed, or the order would wait for that for ever. mined is its whole transaction.
+// one like it to be signed at some price. mined is its whole transaction.
 func (o *Order) MayTryAfterRevert(mined *Inclusion) bool {
 	needed := o.feeToSignAgain(mined)
 	return o.Reverts() < o.Spec.Retries() && (o.Spec.MaxFee.IsZero() || !o.Unspent().Lt(needed.Add(needed, o.Inclusion.cost(o.Seat.overhead() != nil))))
 }
 
-// feeToSignAgain returns what a max_fee must cover for a call like the one that was mined: its whole gas limit and any overhead, at a price an eighth higher.
+// feeToSignAgain returns what a max_fee must cover for a call like the one that was mined: its whole gas limit and any overhead, at a wei for a gas.
+// Before version 9 that was at a price an eighth higher than it paid.
 func (o *Order) feeToSignAgain(mined *Inclusion) *uint256.Int {
 	gas := o.Attempts[0].Fees.Gas
 	if o.IsMember() {
@@ -113,6 +117,9 @@ func (o *Order) feeToSignAgain(mined *Inclusion) *uint256.Int {
 	}
 	if o.SignedIn >= 7 {
 		gas += o.Attempts[0].Fees.MarkGas
+	}
+	if o.SignedIn >= outlastsSpikesFrom {
+		return o.Seat.overhead().CostAt(1, gas)
 	}
 	overhead := cmp.Or(o.Seat.overhead(), &Overhead{})
 	fee, _ := new(uint256.Int).MulDivOverflow(&mined.Fee, uint256.NewInt(9*(gas+overhead.Gas)), uint256.NewInt(8*mined.GasUsed))

@@ -216,7 +216,7 @@ func (j *judge) checkOwnCause(s *story, tag []*story) {
 // barredFromRetry reports whether an order whose call has reverted had a cause of its own to end there.
 func (j *judge) barredFromRetry(s *story, tag []*story) bool {
 	deadline := s.deadline()
-	return j.cancelAsked(s) || deadline <= s.endedBy+j.slack(deadline) || s.prerequisite.failedBy(never) || s.spentItsMaxFee() ||
+	return j.cancelAsked(s) || deadline <= s.endedBy+j.slack(deadline) || s.prerequisite.failedBy(never) || j.spentItsMaxFee(s) ||
 		slices.ContainsFunc(tag, func(other *story) bool { return supersedes(other, s) })
 }
 
@@ -230,19 +230,28 @@ func (s *story) paidForCalls() (paid uint64) {
 	return paid
 }
 
-// spentItsMaxFee reports whether what is left of an order's max_fee would not cover its last call's gas limit, at a price an eighth higher.
-func (s *story) spentItsMaxFee() bool {
-	r, _, _ := s.mined()
-	limit := s.spec.MaxFee.Big()
-	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*r.price*9/8+s.overhead(r.price*9/8) > limit.Uint64()
+// spentItsMaxFee reports whether what is left of an order's max_fee would not cover its last call's gas limit, even at a wei for a gas.
+// Before an upgrade, an eighth more than that call paid will do.
+func (j *judge) spentItsMaxFee(s *story) bool {
+	limit, price := s.spec.MaxFee.Big(), uint64(1)
+	if r, _, _ := s.mined(); s.sentAt < j.upgradedAt {
+		price = r.price * 9 / 8
+	}
+	return limit.Sign() > 0 && limit.IsUint64() && s.paidForCalls()+s.gas()*price+s.overhead(price) > limit.Uint64()
 }
 
 // cannotPay reports whether what is left of an unsigned order's max_fee was short of a try at every block of its last hour.
 func (j *judge) cannotPay(s *story, decided int64) bool {
 	var paid, tip uint64
 	for _, try := range s.earlier {
-		if r, isNoop, own := try.mined(); own && !isNoop && try.isMember() {
-			paid, tip = paid+try.last.Seat.Share+try.last.Seat.UpdateFee, r.price-min(r.price, try.chain.blocks[r.at].baseFee)
+		r, isNoop, own := try.mined()
+		if !own || isNoop {
+			continue
+		}
+		if tip = r.price - min(r.price, try.chain.blocks[r.at].baseFee); try.isMember() {
+			paid += try.last.Seat.Share + try.last.Seat.UpdateFee
+		} else {
+			paid += r.gasUsed * r.price
 		}
 	}
 	limit := s.spec.MaxFee.Big()

@@ -14,12 +14,12 @@ func paidForSkip(try *order.Try) bool {
 	return record != nil && try.Seat != nil && try.Seat.PaysSkips && carried.Outcome(record.Outcome) == carried.ConditionFalse
 }
 
-// cannotPay reports whether what is left of an order's max_fee is short of a try at the chain's least price. After a skip, the
+// cannotPay reports whether what is left of an order's max_fee is short of a try at the chain's least price. After a skip or a revert, the
 // least in an hour for which it was due will do.
 func (k *checker) cannotPay(o *order.Order) bool {
 	c, price := k.w.chain(o.Spec.ChainID), uint64(0)
 	for try := range o.AllTries {
-		if !paidForSkip(try) || o.EndedAt.Sub(o.DueAt) < time.Hour {
+		if !paidForSkip(try) && try.Inclusion.Outcome != order.CallReverted || o.EndedAt.Sub(o.DueAt) < time.Hour {
 			continue
 		}
 		lowest := c.head.BaseFee

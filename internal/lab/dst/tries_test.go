@@ -88,7 +88,11 @@ func (k *checker) termsAllowAnother(o *order.Order) bool {
 		if o.SignedIn >= 7 {
 			gas = o.Attempts[0].Fees.Limit()
 		}
-		paid.AddUint64(&paid, gas*price*9/8)
+		if o.SignedIn >= 9 { // A lower price may come.
+			paid.AddUint64(&paid, gas)
+		} else {
+			paid.AddUint64(&paid, gas*price*9/8)
+		}
 		return reverts < retriesOf(spec) && (spec.MaxFee.IsZero() || !spec.MaxFee.Lt(&paid))
 	}
 	outbidItsNoop := o.Failure == nil && o.Inclusion.Outcome == order.NoopMined && o.SignedIn >= 7

@@ -198,22 +198,24 @@ func TestRevertsAreTriedAgainWithinOneMaxFee(t *testing.T) {
 		r.revert(gas/2, 1)
 		r.journal(r.write(laneA, "a", order.Original), ledger.ErrFees)
 		r.submit(spec("a", revisedOnce, retriesWithin(cost+8*gas+gas/2)), wire.Saved)
-		r.revert(gas, 8)
+		r.revert(gas, 10)
 		r.expect("a", order.Failed, order.Reverted)
 	})
 }
 
-// A revert uses little gas, but the next try is signed only if its whole limit is covered, with an eighth to spare.
+// A revert uses little gas, but the next try is signed only if its whole limit is covered. Version 8 asked that at an eighth over the revert's price.
 func TestARevertEndsAnOrderWhoseNextTryCouldNotBeSigned(t *testing.T) {
-	const paid, needed = 7_000 * 8, 21_000 * 9
-	for maxFee, want := range map[uint64]order.State{paid + needed: order.Queued, paid + needed - 1: order.Failed} {
-		run(t, func(r *rig) {
-			r.submit(spec("a", retriesWithin(maxFee)), wire.Saved)
-			r.revert(7_000, 8)
-			if got := r.Order("a").State; got != want {
-				r.Fatalf("with a max_fee of %d it is %s", maxFee, got)
-			}
-		})
+	for version, c := range map[uint8]struct{ used, price, needed uint64 }{8: {7_000, 8, 21_000 * 9}, ledger.Format: {20_000, 10, 21_000}} {
+		enough := c.used*c.price + c.needed
+		for maxFee, want := range map[uint64]order.State{enough: order.Queued, enough - 1: order.Failed} {
+			runAt(t, version, func(r *rig) {
+				r.submit(spec("a", retriesWithin(maxFee)), wire.Saved)
+				r.revert(c.used, c.price)
+				if got := r.Order("a").State; got != want {
+					r.Fatalf("at version %d and with a max_fee of %d it is %s", version, maxFee, got)
+				}
+			})
+		}
 	}
 }
 
