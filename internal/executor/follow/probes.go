@@ -273,7 +273,7 @@ func queries(probes []*probe, turn int) []chain.Query {
 	for i, one := range probes {
 		list[i] = check.ProbeQuery(&one.Probe, cmp.Or(one.viewGas, restingGas))
 		if one.updated {
-			list[i].Behind(*one.Probe.Append)
+			list[i].Behind(*one.Append)
 		}
 		list[i].Turn, one.askedDirectly = turn, one.direct
 		if one.direct {

@@ -109,7 +109,7 @@ func (s *sifter) second(ctx context.Context, ask *wire.Sift, first []opinion, fo
 			if isOthers {
 				found[i] = again[k].Sifting
 			}
-			if first[i].third && !(isOthers && found[i].Outcome == wire.SiftPasses) {
+			if first[i].third && (!isOthers || found[i].Outcome != wire.SiftPasses) {
 				unseconded = append(unseconded, i)
 			}
 		}

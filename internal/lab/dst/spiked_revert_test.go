@@ -21,7 +21,9 @@ func (w *world) revertedInASpike(c *modelChain) *order.Spec {
 	w.submit(stop)
 	w.awaitAttempts(stop, 1)
 	c.price, c.shunned = 0, nil
-	w.await("its revert", func() bool { return w.order(stop).Ended() || len(w.order(stop).Tries) > 0 && !w.order(stop).HasOpenTry() })
+	w.await("its revert", func() bool {
+		return w.order(stop).Ended() || len(w.order(stop).Tries) > 0 && !w.order(stop).HasOpenTry()
+	})
 	c.price = 1
 	w.run(2 * time.Minute)
 	require(w.order(stop).State == order.Queued, "it is %s: %v", w.order(stop).State, w.order(stop).Failure)
