@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -51,6 +52,8 @@ func (in inbox) post() {
 	}
 }
 
+// keepReading also makes the steps that the dispatcher has asked for. While it asks for one after another, a goroutine
+// for each would leave ever more of them in line for the lock.
 func (s *store) keepReading(ctx context.Context) {
 	for {
 		select {
@@ -60,6 +63,8 @@ func (s *store) keepReading(ctx context.Context) {
 			s.readInbox()
 			s.step()
 			s.mu.Unlock()
+		case <-s.timer.C:
+			s.lead(func(dispatch.Clock) { s.wakeAt = 0 })
 		case <-ctx.Done():
 			return
 		}

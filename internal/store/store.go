@@ -152,7 +152,7 @@ func open(node *config.Node, shard int) (s *store, err error) {
 	}
 	s.saver.scans = make(chan scan, maxScans)
 	s.saver.sound, s.saver.fail = context.WithCancelCause(context.Background())
-	s.timer = time.AfterFunc(time.Hour, func() { s.lead(func(dispatch.Clock) { s.wakeAt = 0 }) })
+	s.timer = time.NewTimer(time.Hour)
 	return s, s.load()
 }
 

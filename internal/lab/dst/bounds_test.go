@@ -2,20 +2,23 @@ package dst
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/node/link"
+	"github.com/kestrel-perps/kestrel/internal/node/pki"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/store/replica/consensus"
 	"github.com/kestrel-perps/kestrel/internal/store/schedule"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // No entry, message or step may grow with the book. A world can give its leaders tiny limits, which a few hundred orders
 // reach. The log's and the links' own limits shrink with them.
 
-func tinyLimits(w *world) { w.limits = schedule.Limits{Bytes: 2 << 10, Orders: 8} }
+func tinyLimits(w *world) { w.limits = schedule.Limits{Bytes: 2 << 10, Orders: 4} }
 
 // scaled returns one of production's limits in this world.
 func (w *world) scaled(bytes int) int {
@@ -35,8 +38,35 @@ func (w *world) auditEntry(command *ledger.Command) {
 	require(size <= w.scaled(consensus.MaxEntryBytes) && size+others <= consensus.MaxEntryBytes, "an entry of %d bytes is too large for the log", size+others)
 }
 
-func (w *world) auditFrame(f *frame) {
-	require(len(f.data) <= w.scaled(link.MaxFrame), "a message of %d bytes is too large for a link", len(f.data))
+// auditFrame holds replies and other nodes' messages only to the links' real limit. A request says how large its reply may be.
+func (w *world) auditFrame(from *process, m *wire.Message, size int) {
+	limit := link.MaxFrame
+	if from.Role == pki.Store && m.Reply == nil {
+		limit = w.scaled(limit)
+	}
+	require(size <= limit, "a message of %d bytes is too large for a link", size)
+}
+
+// auditStep takes how many orders a leader has shuffled under its lock. Each chain has several purposes for that.
+func (w *world) auditStep(orders int) {
+	const purposes = 32
+	require(orders <= purposes*cmp.Or(w.limits, schedule.UsualLimits).Orders*len(w.chains), "one step has shuffled %d orders", orders)
+}
+
+// crowdOfEveryKind submits stops that fire and are blocked, and orders of any kind. Some of them then move to another chain.
+func (w *world) crowdOfEveryKind() {
+	c := pick(w, w.chains...)
+	var crowd []*order.Spec
+	for range 30 {
+		stop := w.route(w.staleStop(c, int8(c.price)+1))
+		crowd = append(crowd, stop, w.randomOrder())
+	}
+	w.submit(crowd...)
+	w.run(w.paced(time.Second, 3*time.Second))
+	for i := 0; i < len(crowd) && len(w.chains) > 1; i += 6 {
+		w.moveToAnotherChain(crowd[i])
+	}
+	c.price += w.rand.Int64N(3)
 }
 
 // doomedCrowd returns exclusive orders whose checks have failed, and which wait for the finality of their tag's first order.
@@ -78,4 +108,67 @@ func TestACrowdOfDoomedOrdersEndsInEntriesThatFit(t *testing.T) {
 			}, threeKeys, finalByTag, tinyLimits)
 		})
 	}
+}
+
+// pausedQueue returns many orders that are queued on a paused chain, with each priority, and exclusive ones of one tag among them.
+func (w *world) pausedQueue(c *modelChain, count int) (queued []*order.Spec) {
+	w.configure(wire.Configure{Lane: order.WholeChain(c.ID), Mode: order.Paused})
+	w.run(time.Second)
+	for i := range count {
+		spec := w.newOrder(c, byte(i%positions))
+		spec.Priority, spec.Exclusive = order.Priority(i%int(order.Priorities)), i%(5*positions) == 0
+		queued = append(queued, spec)
+	}
+	w.submit(queued...)
+	w.awaitState(order.Queued, queued...)
+	return queued
+}
+
+// Bug 832.
+func TestANewLeaderTakesInALongQueueInSteps(t *testing.T) {
+	for name, shapes := range map[string][]func(*world){"plain": {tinyLimits, threeKeys}, "guarded": {tinyLimits, threeKeys, guarded}} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				queued := w.pausedQueue(c, 400)
+				w.resume(c)
+				w.awaitState(order.Sent, queued[1])
+				w.leader().kill()
+				w.await("a new leader", func() bool { return w.leader() != nil })
+				w.cancel(queued[399].Key)
+				w.get(queued[398].Key, 0)
+				w.startAll()
+				w.compareLeaders()
+				w.confirms(queued[:399]...)
+			}, shapes...)
+		})
+	}
+}
+
+// Bug 880.
+func TestLargeBlockedStopsAreCheckedInMessagesThatFit(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.price = -5
+		var stops []*order.Spec
+		for range 40 {
+			stop := w.newOrder(c, 0)
+			stop.Trigger, stop.Preconditions = priceIs(order.Lte, 50), slices.Repeat([]order.Condition{isOpen()}, 64)
+			stops = append(stops, stop)
+		}
+		w.submit(stops...)
+		w.run(10 * time.Second)
+		c.price = 1
+		w.confirms(stops...)
+	}, tinyLimits)
+}
+
+func TestSeedsWithTinyLimits(t *testing.T) {
+	story := func(w *world) {
+		tinyLimits(w)
+		w.drawWorld()
+		w.found()
+		w.after(w.upTo(3*time.Second), w.cascade)
+		w.weather()
+	}
+	t.Run("plain", func(t *testing.T) { sweep(t, *seedCount/20, story) })
+	t.Run("guarded", func(t *testing.T) { sweep(t, *seedCount/20, withGuard(story)) })
 }

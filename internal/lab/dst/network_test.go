@@ -179,7 +179,7 @@ func (f *frame) message() *wire.Message {
 // Send implements dispatch.Peer.
 func (e *end) Send(m *wire.Message) {
 	f := newFrame(m)
-	e.owner.w.auditFrame(f)
+	e.owner.w.auditFrame(e.owner, m, len(f.data))
 	if to := e.other.owner; to.Role == pki.Executor {
 		e.owner.w.checker.released(f.data, m, to.Name)
 	}

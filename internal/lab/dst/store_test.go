@@ -70,6 +70,7 @@ type store struct {
 
 	peers     []*end
 	leader    *dispatch.Leader
+	config    dispatch.Config
 	term      uint64
 	alarm     alarm
 	witnesses *witness.Panel
@@ -290,9 +291,10 @@ func (s *store) lead(event func(dispatch.Clock)) bool {
 	if s.leader == nil {
 		return false
 	}
-	now := s.clock()
+	now, leader, before := s.clock(), s.leader, s.leader.Shuffled()
 	event(now)
-	s.alarm.set(s.leader.Step(now) - now.Monotonic)
+	s.alarm.set(leader.Step(now) - now.Monotonic)
+	s.w.auditStep(leader.Shuffled() - before)
 	return true
 }
 
@@ -340,7 +342,8 @@ func (s *store) Lead(term uint64) {
 		cfg.Policy = func(chainID uint64) *policy.Rules { return s.rules(chainID, &w.policy) }
 	}
 	s.configure(&cfg)
-	s.leader, s.term = dispatch.New(cfg, s.ledger, s, term, s.clock()), term
+	s.leader, s.config, s.term = dispatch.New(cfg, s.ledger, s, term, s.clock()), cfg, term
+	w.auditStep(s.leader.Shuffled())
 	s.lead(func(now dispatch.Clock) {
 		s.readReports(now)
 		for _, e := range s.peers {

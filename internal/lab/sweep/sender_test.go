@@ -2,6 +2,7 @@ package sweep
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -161,7 +162,7 @@ func (s *sender) after(delay time.Duration, do func()) {
 
 func (s *sender) addShard(shards int) {
 	h := &shard{sender: s, state: order.Chain{ID: s.profile.ID, Window: uint64(s.profile.Window)}, queued: map[order.ID]*order.Order{}}
-	h.Scheduler = schedule.New(config.DefaultTuning(), shards, h, h, nil, s.clock())
+	h.Scheduler = schedule.New(config.DefaultTuning(), shards, h, h, s.clock())
 	h.queue = h.Track(&h.state, &s.profile)
 	h.queue.Ceiling = s.ceilings.Call
 	for range *keys {
@@ -396,6 +397,10 @@ func (s *sender) bestOffer(places []int) (best int, bestTip uint64) {
 		}
 	}
 	return best, bestTip
+}
+
+func (*shard) Line(uint64, order.Priority, ledger.QueuePlace) iter.Seq[*order.Order] {
+	return slices.Values([]*order.Order(nil))
 }
 
 func (*shard) Forerunners(*order.Order, uint64) []order.Predecessor { return nil }

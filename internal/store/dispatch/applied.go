@@ -30,12 +30,14 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 		}
 		l.history.count(change)
 		l.census.changed(change)
-		l.noteQueuedValue(change)
 		if c := l.chain(change.New.Spec.ChainID); c != nil {
 			c.symptoms.count(change, now.Monotonic)
 			c.progress.note(change.New)
 			c.book.note(change)
 			c.blocked().Changed(change.Old, change.New)
+		}
+		if left := l.chainLeft(change); left != nil {
+			left.blocked().Changed(change.Old, change.New)
 		}
 		l.schedule.Changed(change, now)
 		if movesRun(change) {
@@ -51,6 +53,14 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 		}
 	}
 	a.changes = len(changes)
+}
+
+// chainLeft returns the chain from which a revision has moved an order, or nil.
+func (l *Leader) chainLeft(change ledger.Change) *chainState {
+	if old := change.Old; old != nil && old.Spec.ChainID != change.New.Spec.ChainID {
+		return l.chain(old.Spec.ChainID)
+	}
+	return nil
 }
 
 // mined reports whether a change only follows its slot into a block, to its agreement, or to finality. A reorg makes another change.

@@ -84,7 +84,7 @@ func (l *Leader) stepSifts(c *chainState) {
 			c.blocked().Take(f, answer, l.now.Monotonic, l.now.Wall)
 		})
 	}
-	l.schedule.CheckAside(c.queue, c.blocked().ToCheck(pace))
+	l.schedule.CheckAside(c.queue, l.now, func() []*order.Order { return c.blocked().ToCheck(pace) })
 }
 
 func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, take func(*wire.Sifted)) {

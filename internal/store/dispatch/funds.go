@@ -5,10 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/holiman/uint256"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/treasury"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -21,29 +18,11 @@ const (
 	unpaidPatience = 5 * time.Second
 )
 
-// noteQueuedValue leaves out a top-up, which only moves money between the cluster's keys.
-func (l *Leader) noteQueuedValue(change ledger.Change) {
-	if !order.IsTopUpKey(change.New.Spec.Key) {
-		l.queuedValues.count(change.Old, (*uint256.Int).Sub)
-		l.queuedValues.count(change.New, (*uint256.Int).Add)
-	}
-}
-
-// queuedValues has what each chain's queued orders send.
-type queuedValues map[uint64]uint256.Int
-
-func (q queuedValues) count(o *order.Order, apply func(sum, a, b *uint256.Int) *uint256.Int) {
-	if o != nil && o.State == order.Queued && !o.Spec.Call.Value.IsZero() {
-		sum := q[o.Spec.ChainID]
-		q[o.Spec.ChainID] = *apply(&sum, &sum, &o.Spec.Call.Value)
-	}
-}
-
 // backlog returns the work ahead of a lane, if so many share its chain's queue.
 func (l *Leader) backlog(ln *laneState, shared int) treasury.Backlog {
 	b := treasury.Backlog{Unmined: float64(ln.state.Unmined())}
 	if !ln.queue.NamedOnly {
-		b.Queued, b.Value = float64(ln.chain.queue.Queued())/float64(shared), new(l.queuedValues[ln.id.ChainID]).Float64()/float64(shared)
+		b.Queued, b.Value = float64(ln.chain.queue.Queued())/float64(shared), l.ledger.QueuedValue(ln.id.ChainID)/float64(shared)
 	}
 	for nonce := ln.state.Mined; nonce < ln.state.Next; nonce++ {
 		if o := l.ledger.At(order.Slot{Lane: ln.id, Nonce: nonce}); o != nil {

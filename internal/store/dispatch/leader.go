@@ -159,9 +159,8 @@ type Leader struct {
 	// undoneAt is when undone orders are next looked for.
 	undoneAt time.Duration
 	// fundsAt is when balances were last reviewed.
-	fundsAt      time.Duration
-	payments     payments
-	queuedValues queuedValues
+	fundsAt  time.Duration
+	payments payments
 }
 
 // session is one connected node.
@@ -192,23 +191,22 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	cfg.Limits = cmp.Or(cfg.Limits, schedule.UsualLimits)
 	l := &Leader{
 		cfg: cfg, ledger: state, host: host, term: term, now: now, began: now, lastTick: now.Monotonic, agreedAt: now.Monotonic,
-		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{}, queuedValues: queuedValues{},
+		byPeer: map[Peer]*session{}, lanes: map[order.LaneID]*laneState{},
 		early: early{keys: map[string]struct{}{}}, waits: newWaits(), warnings: warning.NewBoard(cfg.Log),
 		inherited: cfg.Legacy.Warnings, firstEvent: state.LastEvent(),
 	}
 	l.breaks = newBreaks(state.LastCommandAt(), now)
 	l.raiseByItself()
-	queued := state.Queued()
-	for _, o := range queued {
-		l.noteQueuedValue(ledger.Change{New: o})
-	}
-	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, queued, now)
+	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, now)
 	l.schedule.Limit(cfg.Limits)
 	l.schedule.AwaitAnswers(runAnswers{l})
 	l.trackLanes()
 	l.trackWatches()
 	l.trackSuspensions()
-	l.schedule.Inherit()
+	for _, c := range l.chains {
+		l.schedule.Route(c.queue, l.routes(c.state.ID))
+	}
+	l.schedule.Inherit(state.QueueLengths())
 	l.beginWitnessing()
 	if cfg.Cold {
 		l.propose(ledger.Op{Restarted: true, RestartedIn: term}, func(ledger.Outcome) { l.restartNoted = true })

@@ -26,6 +26,9 @@ func (l scheduleHost) Waited(wait time.Duration) {
 	l.host.Waited(wait)
 }
 
+// Shuffled measures the scheduler's work so far, apart from what follows from an entry or a batch.
+func (l *Leader) Shuffled() int { return l.schedule.Shuffled() }
+
 func (ln *laneState) busy() bool { return ln.queue.Busy() }
 
 // open reports whether a lane may be given new orders, once its next nonce is free.

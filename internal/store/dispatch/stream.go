@@ -10,12 +10,8 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const (
-	// maxMessageBytes is the size past which a LaneState takes no more orders.
-	maxMessageBytes = 1 << 20
-	// writesRemembered is how many of a holder's latest writes are known when a hedge repeats them.
-	writesRemembered = 4
-)
+// writesRemembered is how many of a holder's latest writes are known when a hedge repeats them.
+const writesRemembered = 4
 
 // stream is what a lane's holder has been told, and has yet to be.
 type stream struct {
@@ -160,7 +156,7 @@ func (l *Leader) flushStreams() {
 			ln.blocking, ln.blockedAt = ln.state.Mined, l.now.Monotonic
 		}
 		if ln.holder != nil {
-			ln.flush(l.progressOf(ln))
+			ln.flush(l.progressOf(ln), l.cfg.Limits.Bytes)
 		}
 		ln.touched, ln.orders, ln.done = false, nil, nil
 	}
@@ -169,12 +165,12 @@ func (l *Leader) flushStreams() {
 
 // flush sends every order before it reports any write as done, so that the holder never takes a
 // committed slot for a free one.
-func (ln *laneState) flush(progress *wire.Progress) {
+func (ln *laneState) flush(progress *wire.Progress, messageBytes int) {
 	ln.toldLane, ln.toldChain, ln.attached = *ln.state, *ln.chain.state, false
 	for more := true; more; more = len(ln.orders) > 0 || len(ln.done) > 0 {
 		m := ln.header()
 		m.Progress, progress = progress, nil
-		m.Orders = takeBytes(ln.orders, maxMessageBytes, (*order.Order).Msgsize)
+		m.Orders = takeBytes(ln.orders, messageBytes, (*order.Order).Msgsize)
 		for i, o := range m.Orders {
 			if spec := o.SpecToSign(); spec != o.Spec {
 				m.Orders[i] = new(*o)

@@ -55,6 +55,9 @@ func (l *Leader) get(s *session, r *wire.Request) {
 }
 
 func (l *Leader) replyOrder(s *session, r *wire.Request, o *order.Order) {
+	if o.State == order.Queued && l.ledger.Order(o.Spec.Key) == o {
+		l.schedule.TakeIn(o, l.now)
+	}
 	reply := &wire.Reply{Orders: []order.Redacted{l.shower()(l.withSibling(l.withPresentWait(o)))}, Place: l.schedule.Place(o.ID)}
 	if r.Get == nil || !r.Get.Reading {
 		s.reply(r, reply)

@@ -28,6 +28,7 @@ type orderCache struct {
 	// specBytes is the size of every entry's spec. keptBytes counts against MaxIncludedBytes.
 	specBytes, keptBytes int
 	shares               map[string]*Share
+	queues               queues
 }
 
 // entry has all that evicting an order needs, since the order itself has left the processor's cache by then.
@@ -68,6 +69,7 @@ func (c *orderCache) add(o *order.Order) *entry {
 	e := c.byID.add(o)
 	e.state, e.keyHash = o.State, keyindex.Hash(o.Spec.Key)
 	c.byKey.Add(e.keyHash, o.ID)
+	c.queues.changed(nil, o)
 	return e
 }
 
@@ -76,6 +78,8 @@ func (c *orderCache) replace(old, fresh *order.Order, checkpoint uint64) {
 	e := c.byID.get(fresh.ID)
 	if e == nil {
 		e = c.add(fresh)
+	} else {
+		c.queues.changed(e.order, fresh)
 	}
 	if e.checkpoint < checkpoint {
 		e.checkpoint, e.version = checkpoint, int32(len(c.versions))

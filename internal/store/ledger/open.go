@@ -17,7 +17,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		disk: disk, shard: shard, shards: shards, meta: meta{Shards: shards},
 		Ending:     Ending{LongBacklog: LongBacklog, PerApply: settlementsPerApply, Each: backlogPace},
 		chains:     map[uint64]*chain{},
-		orders:     orderCache{byID: entries{}},
+		orders:     orderCache{byID: entries{}, queues: queues{}},
 		groups:     map[string]*cachedGroup{},
 		ran:        map[string]*cachedCalls{},
 		timers:     NewTree(timer.before),

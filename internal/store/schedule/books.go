@@ -1,8 +1,6 @@
 package schedule
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -50,6 +48,8 @@ type book struct {
 	market  *book
 	// joined means that another has come since.
 	joined bool
+	// restedTo is where the next rebound begins to look for stops.
+	restedTo int
 }
 
 func (k *carrying) join(id bookID, t *Ticket) *book {
@@ -82,18 +82,11 @@ func (t *Ticket) fellows() *book {
 	return t.book
 }
 
-// Route sets a chain's Policy. A term begins with none, so the orders that it has inherited only now join their books.
+// Route sets a chain's Policy. The orders that came while it had none only now join their books.
 func (s *Scheduler) Route(c *Chain, rules *policy.Rules) {
 	first := c.Policy == nil && rules != nil
-	c.Policy = rules
-	if !first || rules.Guard == (common.Address{}) {
-		return
-	}
-	byAge := func(t, u *Ticket) int { return cmp.Or(cmp.Compare(t.due, u.due), cmp.Compare(t.rank, u.rank)) }
-	for _, t := range slices.SortedFunc(maps.Values(s.tickets), byAge) {
-		if t.chain == c && t.state != gone {
-			t.reroute()
-		}
+	if c.Policy = rules; first && rules.Guard != (common.Address{}) {
+		s.reviewEach(func(other *Chain) bool { return other == c && c.Queued() > 0 })
 	}
 }
 
@@ -119,12 +112,29 @@ func (k *carrying) leave(b *book) {
 	}
 }
 
+// clearFront drops the tickets that are gone from among the first that bringFellows would see. Any number may stand behind one that sleeps.
+func (b *book) clearFront() {
+	end := 0
+	for seen := 0; end < len(b.tickets) && seen < fellowsSeen; end++ {
+		if state := b.tickets[end].state; state != gone && state != inHand {
+			seen++
+		}
+	}
+	start := end
+	for _, t := range slices.Backward(b.tickets[:end]) {
+		if t.state != gone {
+			start--
+			b.tickets[start] = t
+		}
+	}
+	clear(b.tickets[:start])
+	b.tickets, b.gone = b.tickets[start:], b.gone-start
+}
+
 // bringFellows offers the batch more of the book of a ticket that it has just taken, up to a carrier's worth.
 func (s *Scheduler) bringFellows(f *filling, t *Ticket) {
 	c, b, seen, full := t.chain, t.fellows(), 0, f.gas+f.carrierGas
-	for ; b.tickets[0].state == gone; b.tickets = b.tickets[1:] {
-		b.gone--
-	}
+	b.clearFront()
 	for _, u := range b.tickets {
 		if seen == fellowsSeen || f.gas > full || !f.takes(t.priority()) {
 			return

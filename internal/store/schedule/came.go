@@ -96,7 +96,7 @@ func (s *Scheduler) came(t *Ticket) order.Time {
 	if s.isHeld(t, known) && !known.anew { // Revisions that outrun the endpoints must not hold it for ever.
 		return min(issued, known.heldFor)
 	}
-	return min(issued, cmp.Or(known.came, max(o.AcceptedAt, s.began)))
+	return min(issued, cmp.Or(known.came, max(o.AcceptedAt, s.began.Wall)))
 }
 
 // awaitBlock sets an order aside that has come too early for its lane.

@@ -63,7 +63,7 @@ func TestAFloodLeavesRoomUnderTheCeilingWithQuickBlocks(t *testing.T) {
 func TestShardsShareTheRoomUnderTheCeiling(t *testing.T) {
 	const shards = 3
 	r := newRig(16)
-	r.Scheduler = New(r.limits, shards, r, r, nil, r.clock)
+	r.Scheduler = New(r.limits, shards, r, r, r.clock)
 	r.profile.BlockTime, r.profile.MaxInFlight = 250*time.Millisecond, 100_000
 	r.queue = r.Track(&r.state, &r.profile)
 	for _, state := range r.lanes {

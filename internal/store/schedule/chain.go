@@ -32,22 +32,29 @@ type Chain struct {
 	// deadlines holds the ready tickets that have one. forBlock, forPrice and forKeeper hold sleepers.
 	deadlines                     *btree.BTreeG[deadline]
 	forBlock, forPrice, forKeeper *btree.BTreeG[*Ticket]
+	// wakesMore means that forBlock may still hold some whose block has come.
+	wakesMore bool
 	// silent holds the tickets that may be recalled.
 	silent *tickets
 	// standby holds the sleepers whose retries are due.
 	standby standby
 	// named holds the exclusive orders that name their signer. They are next looked at when it is namedAt.
-	named      *tickets
-	namedAt    time.Duration
-	sleeping   map[wire.Obstacle]int
-	takenRoom  takenRoom
-	quarantine quarantine
-	failing    failingLine
-	crowds     crowds
-	rehearsals rehearsals
-	unanswered unanswered
-	holding    holding
-	vanguard   vanguard
+	named   *tickets
+	namedAt time.Duration
+	// naming holds all the orders that name their signer.
+	naming      *tickets
+	review      review
+	sweeps      struct{ named, naming, silent, mended, ofKind sweep }
+	sleeping    map[wire.Obstacle]int
+	takenRoom   takenRoom
+	quarantine  quarantine
+	failing     failingLine
+	asideChecks asideChecks
+	crowds      crowds
+	rehearsals  rehearsals
+	unanswered  unanswered
+	holding     holding
+	vanguard    vanguard
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt time.Duration
 	unfed    unfed
@@ -81,6 +88,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 		c = &Chain{
 			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: unfedCounts{}, pacing: pacing{window: firstWindow},
 			named:     ledger.NewTree((*Ticket).older),
+			naming:    ledger.NewTree(func(t, u *Ticket) bool { return t.rank < u.rank }),
 			silent:    ledger.NewTree((*Ticket).recalledSooner),
 			deadlines: ledger.NewTree(deadline.before),
 			forBlock:  ledger.NewTree(by(func(t *Ticket) uint64 { return t.nap.block })),
@@ -93,7 +101,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 		for i := range c.lines {
 			c.lines[i] = newLine()
 		}
-		s.chains[id] = c
+		s.chains[id], s.listed = c, append(s.listed, c)
 	}
 	return c
 }
@@ -118,7 +126,9 @@ func (c *Chain) ready() (count int) {
 }
 
 // Empty reports whether no order is due.
-func (c *Chain) Empty() bool { return c.ready()+c.out+c.forBlock.Len()+c.forPrice.Len() == 0 }
+func (c *Chain) Empty() bool {
+	return c.ready()+c.out+c.forBlock.Len()+c.forPrice.Len()+len(c.review.left) == 0
+}
 
 // mined learns from a slot that a new block has used.
 func (c *Chain) mined(o *order.Order, now time.Duration) {

@@ -40,7 +40,7 @@ func (s *Scheduler) ConfirmEarly(t *Ticket, result wire.Result) {
 	}
 	t.settle(s.now.Monotonic)
 	t.order, s.tickets[o.ID], t.timesheet.waits = o, t, nil // Its story begins only now.
-	if t.state == ready && t.deadline != o.Deadline {
+	if s.renewNap(t); t.state == ready && t.deadline != o.Deadline {
 		s.enter(t, ready)
 	}
 }

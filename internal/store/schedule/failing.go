@@ -173,7 +173,7 @@ func (s *Scheduler) letIdle(c *Chain) bool {
 	for priority, last := range c.failing.let {
 		untaken[priority] = last != nil && last.let && last.state == ready
 	}
-	for count := range room {
+	for count := range min(room, s.limits.setAside()) {
 		t := c.failing.next(untaken)
 		// All that are let stand ahead of any new order, so the quota must soon have paid for them.
 		if t == nil || !t.batched && count >= cheapBatch && time.Duration(count)*c.orderTime > quotaAhead {

@@ -19,8 +19,6 @@ const (
 	fullBatch = 128
 	// cheapBatch is the size below which orders are not spread over more lanes. A check and a send take five RPC calls, whatever they carry.
 	cheapBatch = 16
-	// maxBatchBytes is the size past which a batch takes no more orders.
-	maxBatchBytes = 1 << 20
 	// maxTicketsPerBatch bounds the time spent on tickets that turn out not to be ready.
 	maxTicketsPerBatch = 4096
 	// maxPassed is how many tickets of a line a lane may pass over.
@@ -87,7 +85,10 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 	c.noteBurst(now.Monotonic)
 	c.reprice(u, now.Monotonic)
 	// Each free lane in turn may find that the next order is for another.
-	for declined := 0; declined < len(c.lanes); {
+	for declined, setAside := 0, 0; declined < len(c.lanes); {
+		if setAside >= s.limits.setAside() {
+			return now.Monotonic
+		}
 		if c.vanguardRoom(now.Monotonic) <= 0 {
 			return c.vanguard.until
 		}
@@ -108,12 +109,13 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 		if ln == nil {
 			break
 		}
-		waiting := c.ready()
+		waiting, out := c.ready(), c.out
 		if s.fill(ln, min(most, ln.room), &u) {
 			c.nextAt, declined = now.Monotonic+s.batchGap(c, u), 0
 		} else if c.ready() == waiting {
 			declined += passed
 		}
+		setAside += max(waiting-c.ready()-(c.out-out), 0)
 	}
 	if c.carrying.wakeAt > now.Monotonic {
 		return c.carrying.wakeAt
@@ -160,7 +162,7 @@ func (c *Chain) wantsLane(u usage) bool {
 // serves reports whether a priority may have another order now. Low ones wait while a normal one is ready,
 // since that may be waiting for a certain lane, and all of its line with it.
 func (c *Chain) serves(p order.Priority, u usage) bool {
-	return (p != order.Low || c.lines[order.Normal].ready == 0) && c.admits(p, u, 0)
+	return (p != order.Low || c.lines[order.Normal].ready == 0) && !c.review.keepsBack(p) && c.admits(p, u, 0)
 }
 
 // nextLane returns a free lane that an order is waiting for, or else the next free one in turn. It also returns how many lanes that passed.
@@ -191,8 +193,11 @@ type filling struct {
 	batch
 	lane               *Lane
 	usage              *usage
+	limits             Limits
 	limit, size, tried int
-	gasLimit           float64
+	// left counts those that were tried and keep their places.
+	left     int
+	gasLimit float64
 	// carrierGas is what the members of each of its carriers are to use.
 	carrierGas float64
 	// passed are out of their lines meanwhile, as are the tags of hidden.
@@ -207,7 +212,8 @@ type filling struct {
 }
 
 func (f *filling) hasRoom() bool {
-	return len(f.items) < f.limit && f.gas <= f.gasLimit && f.size < maxBatchBytes && f.tried < maxTicketsPerBatch
+	setAside := f.tried - len(f.items) - f.left
+	return len(f.items) < f.limit && f.gas <= f.gasLimit && f.size < f.limits.Bytes && setAside < f.limits.setAside() && f.tried < maxTicketsPerBatch
 }
 
 // takes reports whether the batch may have another order of a priority. A carrier that the budget has let begin is filled, and the next
@@ -221,7 +227,7 @@ func (f *filling) takes(p order.Priority) bool {
 // fill hands a lane up to limit orders, and reports whether there were any.
 func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	c := ln.chain
-	f := &filling{lane: ln, usage: u, limit: limit, gasLimit: c.batchGas(*u), carrierGas: c.carrierGas()}
+	f := &filling{lane: ln, usage: u, limits: s.limits, limit: limit, gasLimit: c.batchGas(*u), carrierGas: c.carrierGas()}
 	most := min(limit, c.ready())
 	f.tickets, f.items = make([]*Ticket, 0, most), make([]wire.Item, 0, most)
 	s.offerCalled(f)
@@ -263,11 +269,14 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 // giveTurn offers the batch the ticket whose turn it is, and reports whether the next may follow.
 func (s *Scheduler) giveTurn(f *filling, t *Ticket) bool {
 	if s.repay(t) {
-		f.tried++
+		f.tried, f.left = f.tried+1, f.left+1
 		return true
 	}
 	held, passing := len(f.items), t.state == ready && t != t.line().front()
 	goesOn := s.offer(f, t, true)
+	if t.state == ready || t.state == passedOver {
+		f.left++
+	}
 	if t.state == inHand && t.guarded() && !passing { // Its market's oldest would take the other stops' places.
 		s.bringFellows(f, t)
 	}
@@ -331,6 +340,8 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 	}
 	item, waitsAt, waits := s.turnOf(t)
 	switch only := t.tiedTo(&item); {
+	case t.awaitsReview():
+		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + reviewRetry, keepsTurn: true})
 	case !t.guarded() && spec.NeedsGuard():
 		s.sleep(t, nap{reason: wire.ForPolicy, until: s.now.Monotonic + routeRetry})
 	case s.awaitsKeeper(t):

@@ -82,9 +82,9 @@ func (s *Scheduler) gotThrough(t *Ticket) {
 	if !held {
 		return
 	}
-	for _, u := range line.waiting.Items() {
-		if !u.failing() {
+	s.sweep(&t.chain.sweeps.ofKind, line.waiting, func(u *Ticket) {
+		if u.nap.failing != (failingPlace{}) && !u.failing() {
 			s.enter(u, ready)
 		}
-	}
+	})
 }

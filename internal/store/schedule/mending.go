@@ -55,12 +55,12 @@ func (s *Scheduler) InTurn(ln *Lane, write *wire.Journal, now Clock) *wire.Journ
 func (s *Scheduler) recallSilent(c *Chain) {
 	m, now := &c.failing.mending, s.now.Monotonic
 	m.began, m.recalledAt, m.first, m.trust = m.writtenAt, now, nil, cheapBatch
-	for _, t := range c.silent.Items() {
-		if m.excuses(t) {
+	s.sweep(&c.sweeps.silent, c.silent, func(t *Ticket) {
+		if t.awaitsCheck() && m.excuses(t) {
 			m.first = cmp.Or(m.first, t)
 			s.enter(t, ready)
 		}
-	}
+	})
 }
 
 // excuses reports whether a ticket's silence is put down to the outage, so that it need not make way.

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -90,37 +89,30 @@ func (s *Scheduler) ReviewNamed(c *Chain, now Clock) {
 	}
 	c.namedAt = s.now.Monotonic + namedPeriod
 	if anyWorks && !c.sharedLaneWorks() {
-		s.tieToKeptLanes(c)
+		s.sweep(&c.sweeps.naming, c.naming, s.tieToKeptLane)
 	}
-	for _, t := range c.named.Items() {
-		at, signer := t.tagSeat(), *t.order.Spec.Signer
-		switch ln := c.lane(signer); {
-		case ln == nil || !ln.working() || t.forLane:
-			if t.state == stayed {
-				s.enter(t, ready)
-			}
-		case t.overdue || at.in == nil || at.last == nil || at.lastFrom == signer || at.last.older(t):
-		case t.passedAt == 0:
-			t.passedAt = c.state.Cursor.Number
-		case c.state.Cursor.Number > t.passedAt+overdueAfter*c.finalityBlocks() && t.leadsItsPriority():
-			s.promote(t)
+	s.sweep(&c.sweeps.named, c.named, s.reviewNamed)
+}
+
+func (s *Scheduler) reviewNamed(t *Ticket) {
+	c, at, signer := t.chain, t.tagSeat(), *t.order.Spec.Signer
+	switch ln := c.lane(signer); {
+	case ln == nil || !ln.working() || t.forLane:
+		if t.state == stayed {
+			s.enter(t, ready)
 		}
+	case t.overdue || at.in == nil || at.last == nil || at.lastFrom == signer || at.last.older(t):
+	case t.passedAt == 0:
+		t.passedAt = c.state.Cursor.Number
+	case c.state.Cursor.Number > t.passedAt+overdueAfter*c.finalityBlocks() && t.leadsItsPriority():
+		s.promote(t)
 	}
 }
 
-// tieToKeptLanes takes the orders that name a working lane out of lines that stand still.
-func (s *Scheduler) tieToKeptLanes(c *Chain) {
-	var stranded []*Ticket
-	for _, t := range s.tickets {
-		if t.chain == c && t.state == ready && t.order.Spec.Signer != nil {
-			stranded = append(stranded, t)
-		}
-	}
-	slices.SortFunc(stranded, func(t, u *Ticket) int { return cmp.Compare(t.rank, u.rank) })
-	for _, t := range stranded {
-		if ln := c.lane(*t.order.Spec.Signer); ln != nil && ln.working() {
-			s.tie(t, ln)
-		}
+// tieToKeptLane takes an order that names a working lane out of a line that stands still.
+func (s *Scheduler) tieToKeptLane(t *Ticket) {
+	if ln := t.chain.lane(*t.order.Spec.Signer); t.state == ready && ln != nil && ln.working() {
+		s.tie(t, ln)
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 const (
 	// mostRestedAlong bounds the rulings that one batch adds.
 	mostRestedAlong = 2048
+	// reboundStretch bounds the stops of one book that it looks at.
+	reboundStretch = 8 * mostRestedAlong
 	// reboundPause is the longest that failing orders wait for a block after one of a rebound.
 	reboundPause = 250 * time.Millisecond
 )
@@ -56,13 +58,23 @@ func (s *Scheduler) restAlong(verdicts []wire.Verdict, r *rulings) {
 			Reason: order.PreconditionFailed,
 			Detail: fmt.Sprintf("trigger: another stop's check read a value that is not %s %s", near.Op, order.Decimal(&near.Value, near.Signed)),
 		}
-		for _, t := range b.tickets {
+		for _, t := range b.nextStretch() {
 			awaitsCheck := t.state == ready || t.nap.failing != (failingPlace{})
 			if awaitsCheck && len(r.list) < most && t.order.MinBlock <= block && implies(t.order.Spec.Trigger, near) && !t.order.Spec.Fetches() {
 				s.rule(t, &wire.Verdict{Block: block, Failure: failure, TriggerFalse: true}, r)
 			}
 		}
 	}
+}
+
+// nextStretch returns all of a small book, and the parts of a large one in turn.
+func (b *book) nextStretch() []*Ticket {
+	from := b.restedTo
+	if from >= len(b.tickets) || len(b.tickets) <= reboundStretch {
+		from = 0
+	}
+	b.restedTo = min(from+reboundStretch, len(b.tickets))
+	return b.tickets[from:b.restedTo]
 }
 
 // implies reports whether a trigger, which may be nil, can hold only where another does.

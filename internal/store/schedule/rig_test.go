@@ -3,6 +3,9 @@ package schedule
 import (
 	"cmp"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -79,17 +82,27 @@ func (r *rig) pass(d time.Duration) {
 
 // elect begins a term.
 func (r *rig) elect() {
-	var queued []*order.Order
-	for id := range order.ID(len(r.orders)) {
-		if o := r.orders[id+1]; o.State == order.Queued {
-			queued = append(queued, o)
-		}
-	}
-	r.Scheduler = New(r.limits, 1, r, r, queued, r.clock)
+	r.Scheduler = New(r.limits, 1, r, r, r.clock)
 	r.queue = r.Track(&r.state, &r.profile)
 	for _, state := range r.lanes {
 		r.tell(r.queue.AddLane(state, nil, func() bool { return true }), wire.Ready{})
 	}
+	var lengths [order.Priorities]int
+	for _, p := range serviceOrder {
+		lengths[p] = len(slices.Collect(r.Line(1, p, ledger.QueuePlace{})))
+	}
+	r.Inherit(maps.All(map[uint64][order.Priorities]int{1: lengths}))
+}
+
+func (r *rig) Line(_ uint64, p order.Priority, from ledger.QueuePlace) iter.Seq[*order.Order] {
+	var line []*order.Order
+	for _, o := range r.orders {
+		if o.State == order.Queued && o.Spec.Priority == p && !ledger.PlaceOf(o).Before(from) {
+			line = append(line, o)
+		}
+	}
+	slices.SortFunc(line, func(a, b *order.Order) int { return cmp.Or(cmp.Compare(a.DueAt, b.DueAt), cmp.Compare(a.ID, b.ID)) })
+	return slices.Values(line)
 }
 
 func (r *rig) tell(ln *Lane, ready wire.Ready) {
@@ -134,6 +147,7 @@ func (r *rig) sign() (signed []*order.Order) {
 		r.Wake(r.clock)
 		r.Tick(r.queue, r.clock)
 		r.HandOut(r.queue, r.clock)
+		r.finishSteps()
 		handed := r.handed
 		if r.handed = nil; len(handed) == 0 {
 			return signed
@@ -141,6 +155,13 @@ func (r *rig) sign() (signed []*order.Order) {
 		for _, work := range handed {
 			signed = append(signed, r.play(work)...)
 		}
+	}
+}
+
+// finishSteps steps for as long as a leader would at once.
+func (r *rig) finishSteps() {
+	for again := true; again; {
+		again = min(r.Wake(r.clock), r.HandOut(r.queue, r.clock)) <= r.clock.Monotonic
 	}
 }
 

@@ -59,7 +59,8 @@ func (s *Scheduler) awaitsKeeper(t *Ticket) bool {
 
 // wakeForKeeper gives such tickets their places again, before a lane that is back is offered anything else.
 func (s *Scheduler) wakeForKeeper(c *Chain) {
-	for t, ok := c.forKeeper.Min(); ok; t, ok = c.forKeeper.Min() {
+	for range min(c.forKeeper.Len(), s.limits.Orders) {
+		t := first(c.forKeeper)
 		t.reroute()
 		if s.awaitsKeeper(t) {
 			return

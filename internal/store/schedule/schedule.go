@@ -11,8 +11,8 @@ package schedule
 
 import (
 	"cmp"
+	"iter"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -49,6 +49,7 @@ type Ledger interface {
 	InFlight(*order.Spec) bool
 	Unagreed(*order.Spec) bool
 	NextNonceFree(order.LaneID) bool
+	Line(chainID uint64, _ order.Priority, from ledger.QueuePlace) iter.Seq[*order.Order]
 	Version() uint8
 }
 
@@ -71,6 +72,8 @@ type Scheduler struct {
 	host   Host
 	now    Clock
 
+	// listed has the chains in the order in which they came.
+	listed  []*Chain
 	chains  map[uint64]*Chain
 	tickets map[order.ID]*Ticket
 	asleep  *btree.BTreeG[*Ticket]
@@ -81,11 +84,14 @@ type Scheduler struct {
 	sentenced *tickets
 	weighing  bool
 	chores    []chore
+	shuffled  int
 	// aliases and batches count those given out.
 	aliases order.ID
 	batches uint64
-	// began is when the term did.
-	began       order.Time
+	// began is when the term did, and firstDueAt when the oldest order that it found had fallen due.
+	began       Clock
+	firstDueAt  order.Time
+	eras        eras
 	revisions   revisions
 	suspensions []*order.Suspension
 	answers     Answers
@@ -94,23 +100,13 @@ type Scheduler struct {
 	untold []ledger.Waited
 }
 
-// New begins a term with the ledger's queued orders, which keep their ages.
-func New(tuning config.Tuning, shards int, state Ledger, host Host, queued []*order.Order, now Clock) *Scheduler {
-	s := &Scheduler{
-		tuning: tuning, limits: UsualLimits, shards: shards, ledger: state, host: host, now: now, began: now.Wall,
+// New begins a term. Inherit must follow, unless no order is queued.
+func New(tuning config.Tuning, shards int, state Ledger, host Host, now Clock) *Scheduler {
+	return &Scheduler{
+		tuning: tuning, limits: UsualLimits, shards: shards, ledger: state, host: host, now: now, began: now, firstDueAt: now.Wall,
 		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{}, doomed: map[order.ID][]*Ticket{},
 		asleep: ledger.NewTree(by(func(t *Ticket) time.Duration { return t.nap.until })), sentenced: ledger.NewTree((*Ticket).older),
 	}
-	// An order from before version 4 has no date, and is older than any that has.
-	slices.SortStableFunc(queued, func(a, b *order.Order) int { return cmp.Compare(a.DueAt, b.DueAt) })
-	due := now.Monotonic
-	for _, o := range slices.Backward(queued) {
-		if o.DueAt != 0 {
-			due = min(due, now.Monotonic-now.Wall.Sub(o.DueAt))
-		}
-		s.tickets[o.ID] = s.issue(o, due, o.ID)
-	}
-	return s
 }
 
 // issue puts an order in line without making it known by its ID.
@@ -121,6 +117,9 @@ func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Tic
 	t.reroute()
 	t.line().join(t)
 	s.joinGroups(t)
+	if o.Spec.Signer != nil {
+		t.chain.naming.Set(t)
+	}
 	check := o.LastCheck
 	if check != nil {
 		t.failures = evidence.Resumed(check.RefusedSince, s.now.Monotonic, s.now.Wall)
@@ -142,7 +141,7 @@ func (s *Scheduler) Changed(change ledger.Change, now Clock) {
 	var revised *Ticket
 	s.revisions.note(old, o, now)
 	if old != nil && old.State == order.Queued {
-		t := s.tickets[old.ID]
+		t := s.ticketOf(old)
 		if o.State == order.Queued && o.Spec == old.Spec {
 			t.order = o
 			if t.mayWaitNoLonger(old) {

@@ -123,13 +123,17 @@ func (s *Scheduler) sourceMended(t *Ticket) {
 	for feed := range t.order.Spec.Feeds() {
 		mended[feed.Source] = true
 	}
-	for _, other := range s.asleep.Items() {
+	s.sweep(&c.sweeps.mended, s.asleep, func(other *Ticket) {
+		if other.nap.reason != wire.ForSource {
+			return
+		}
 		for feed := range other.order.Spec.Feeds() {
-			if other.nap.reason == wire.ForSource && mended[feed.Source] {
+			if mended[feed.Source] {
 				s.enter(other, ready)
+				return
 			}
 		}
-	}
+	})
 }
 
 // Unfed returns why one order has long been waiting for its source, or "" if none has.

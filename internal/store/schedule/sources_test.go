@@ -95,8 +95,7 @@ func (r *rig) signForAbout(span time.Duration) time.Duration {
 	began := r.clock.Monotonic
 	for r.clock.Monotonic < began+span {
 		r.pass(r.limits.BatchInterval)
-		r.Wake(r.clock)
-		r.HandOut(r.queue, r.clock)
+		r.finishSteps()
 		handed := r.handed
 		r.handed = nil
 		for _, work := range handed {

@@ -13,8 +13,7 @@ import (
 // round hands out what it can, and returns that after the time that a check takes.
 func (r *rig) round() (handed []*wire.Work) {
 	for range 10 {
-		r.Wake(r.clock)
-		r.HandOut(r.queue, r.clock)
+		r.finishSteps()
 		r.pass(10 * time.Millisecond)
 	}
 	handed, r.handed = r.handed, nil

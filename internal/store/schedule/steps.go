@@ -14,32 +14,63 @@ type Limits struct {
 // UsualLimits keep a step to a few milliseconds.
 var UsualLimits = Limits{Bytes: 1 << 20, Orders: 1024}
 
+// setAside is how many orders of a chain may turn out not to be ready in one step. Those are quick, and a batch should get past them.
+func (l Limits) setAside() int { return 4 * l.Orders }
+
+// Limit replaces the usual limits.
+func (s *Scheduler) Limit(limits Limits) { s.limits = limits }
+
+// Shuffled counts the times that an order has been taken in, or has gone to sleep or woken without a lane having had it.
+func (s *Scheduler) Shuffled() int { return s.shuffled }
+
 // chore is a visit that some tickets have yet to get. Any of them may have changed its state by then.
 type chore struct {
 	tickets []*Ticket
 	visit   func(*Ticket)
+	// of, unless nil, is the sweep whose rest it is.
+	of *sweep
+}
+
+// sweep is a visit of all the tickets in a tree, which is asked for again and again.
+type sweep struct{ running bool }
+
+// sweep visits a step's worth now, and leaves the rest as a chore. It does nothing while the last such chore lasts, so a ticket must
+// not depend on any one sweep.
+func (s *Scheduler) sweep(which *sweep, all *tickets, visit func(*Ticket)) {
+	if !which.running {
+		s.advance(chore{all.Items(), visit, which}, s.limits.Orders)
+	}
+}
+
+// visit visits a step's worth of some tickets now, and leaves the rest as a chore.
+func (s *Scheduler) visit(tickets []*Ticket, visit func(*Ticket)) {
+	s.advance(chore{tickets: tickets, visit: visit}, s.limits.Orders)
 }
 
 // later has the coming steps visit some tickets.
 func (s *Scheduler) later(tickets []*Ticket, visit func(*Ticket)) {
-	if len(tickets) > 0 {
-		s.chores = append(s.chores, chore{tickets, visit})
-	}
+	s.advance(chore{tickets: tickets, visit: visit}, 0)
 }
 
-// doChores lets them take turns, so that a long one delays no other.
+// advance makes up to so many of a chore's visits, and returns how many. Its rest goes behind the other chores, so that a long one delays none.
+func (s *Scheduler) advance(c chore, most int) (count int) {
+	count = min(most, len(c.tickets))
+	for _, t := range c.tickets[:count] {
+		c.visit(t)
+	}
+	if c.tickets = c.tickets[count:]; len(c.tickets) > 0 {
+		s.chores = append(s.chores, c)
+	}
+	if c.of != nil {
+		c.of.running = len(c.tickets) > 0
+	}
+	return count
+}
+
 func (s *Scheduler) doChores() {
 	for left := s.limits.Orders; left > 0 && len(s.chores) > 0; {
 		next := s.chores[0]
 		s.chores[0], s.chores = chore{}, s.chores[1:]
-		count := min(left, len(next.tickets))
-		for _, t := range next.tickets[:count] {
-			next.visit(t)
-		}
-		left -= count
-		s.later(next.tickets[count:], next.visit)
+		left -= s.advance(next, left)
 	}
 }
-
-// Limit replaces the usual limits.
-func (s *Scheduler) Limit(limits Limits) { s.limits = limits }

@@ -162,6 +162,7 @@ type nap struct {
 	answerLine *answerLine
 	// doom, if set, is weighed again whenever an order that it rests on changes.
 	doom *doom
+	era  uint32
 }
 
 // deadline is a ticket with its key, so that a search of a chain's deadlines visits no ticket.
@@ -181,9 +182,9 @@ func (t *Ticket) older(u *Ticket) bool {
 	return t.due < u.due || t.due == u.due && t.rank < u.rank
 }
 
-// by orders tickets by a key, and then by rank.
+// by orders tickets by a key, and then by age.
 func by[K ~int64 | ~uint64](key func(*Ticket) K) func(t, u *Ticket) bool {
-	return func(t, u *Ticket) bool { return key(t) < key(u) || key(t) == key(u) && t.rank < u.rank }
+	return func(t, u *Ticket) bool { return key(t) < key(u) || key(t) == key(u) && t.older(u) }
 }
 
 // enter changes a ticket's state, to any but those of sleep and park.
@@ -200,6 +201,9 @@ func (s *Scheduler) enter(t *Ticket, next state) {
 func (s *Scheduler) move(t *Ticket, next state) {
 	c := t.chain
 	t.settle(s.now.Monotonic)
+	if t.state == asleep && next != gone || t.state == ready && next == asleep {
+		s.shuffled++
+	}
 	if t.awaitsCheck() {
 		c.silent.Delete(t)
 	}
@@ -254,6 +258,9 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		if t.named() {
 			c.named.Delete(t)
 		}
+		if t.order.Spec.Signer != nil {
+			c.naming.Delete(t)
+		}
 		delete(s.tickets, t.order.ID)
 		for _, at := range t.seats {
 			at.tickets--
@@ -264,7 +271,7 @@ func (s *Scheduler) move(t *Ticket, next state) {
 
 func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.move(t, asleep)
-	t.nap = n
+	t.nap, t.nap.era = n, s.eras.now
 	s.asleep.Set(t)
 	t.noteSilent()
 	t.chain.sleeping[n.reason]++
@@ -283,13 +290,20 @@ func (s *Scheduler) sleep(t *Ticket, n nap) {
 	s.reseat(t)
 }
 
-// Wake does a step's part of the chores, readies the sleepers whose time has come, and returns when it must next be called.
+// Wake does a step's part of the reviews and chores, readies the sleepers whose time has come, and returns when it must next be called.
 func (s *Scheduler) Wake(now Clock) time.Duration {
 	s.now = now
+	more := false
+	for _, c := range s.listed {
+		if s.stepReview(c); c.wakesMore {
+			s.wakeReached(c)
+		}
+		more = more || len(c.review.left) > 0 || c.wakesMore
+	}
 	s.doChores()
 	s.weighDooms()
 	next := s.wakeSleepers()
-	if len(s.chores) > 0 || s.sentenced.Len() > 0 && !s.weighing {
+	if more || len(s.chores) > 0 || s.sentenced.Len() > 0 && !s.weighing {
 		return now.Monotonic
 	}
 	return next
@@ -311,11 +325,20 @@ func (s *Scheduler) wakeSleepers() (next time.Duration) {
 	return s.now.Monotonic
 }
 
-// wakeForBlock readies the sleepers that waited for the chain's newest block, or for its price.
-func (s *Scheduler) wakeForBlock(c *Chain) {
-	for t, ok := c.forBlock.Min(); ok && t.nap.block <= c.state.Cursor.Number; t, ok = c.forBlock.Min() {
+// wakeReached readies a step's worth of the sleepers whose block has come.
+func (s *Scheduler) wakeReached(c *Chain) {
+	for range s.limits.Orders {
+		t := first(c.forBlock)
+		if c.wakesMore = t != nil && t.nap.block <= c.state.Cursor.Number; !c.wakesMore {
+			return
+		}
 		s.enter(t, ready)
 	}
+}
+
+// wakeForBlock readies the sleepers that waited for the chain's newest block, or for its price.
+func (s *Scheduler) wakeForBlock(c *Chain) {
+	s.wakeReached(c)
 	if c.forPrice.Len() == 0 {
 		return
 	}
@@ -328,17 +351,5 @@ func (s *Scheduler) wakeForBlock(c *Chain) {
 			return
 		}
 		s.enter(t, ready)
-	}
-}
-
-// PolicyChanged gives the orders that the policy forbade another try.
-func (s *Scheduler) PolicyChanged() {
-	if s.SetAside() == 0 {
-		return
-	}
-	for _, t := range s.asleep.Items() {
-		if t.nap.reason == wire.ForPolicy {
-			s.enter(t, ready)
-		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 // Queued returns how many orders the chain's queue holds.
 func (c *Chain) Queued() (count int) {
 	for i := range c.lines {
-		count += c.lines[i].tickets
+		count += c.lines[i].tickets + c.review.untaken[i]
 	}
 	return count
 }
@@ -116,7 +116,7 @@ func (c *Chain) View() wire.QueueView {
 	view := wire.QueueView{Forbidden: c.sleeping[wire.ForPolicy], PricedOut: c.sleeping[wire.ForFees], Suspended: c.sleeping[wire.ForSuspension]}
 	view.Signed, view.Backlog = slices.Clone(c.throughput.signed[1:]), c.throughput.waited
 	for _, p := range serviceOrder {
-		view.Orders[p] = c.lines[p].tickets
+		view.Orders[p] = c.lines[p].tickets + c.review.untaken[p]
 	}
 	view.Drain = c.timeToDrain()
 	if m.known() {

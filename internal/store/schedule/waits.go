@@ -200,23 +200,14 @@ func faultOf(v *wire.Verdict) order.Cause {
 	return order.ByNoVerdict
 }
 
-// Inherit opens the timesheets of the orders that were queued before this term, once the chains and suspensions are known.
-func (s *Scheduler) Inherit() {
-	for _, t := range s.tickets {
-		if story, begun := t.order.StorySoFar(); begun {
-			t.inherit(s.began.Sub(story.Until()), ledger.NewestCovering(s.suspensions, t.order.Spec), s.began)
-		}
-	}
-}
-
-// inherit accounts for a wait that ended as the term began. Only a pause and a suspension have left their dates.
-func (t *Ticket) inherit(unknown time.Duration, suspension *order.Suspension, began order.Time) {
+// inherit accounts for a wait that ended as an order of an earlier term got its ticket. Only a pause and a suspension have left their dates.
+func (t *Ticket) inherit(unknown time.Duration, suspension *order.Suspension, now order.Time) {
 	var known time.Duration
-	if state := t.chain.state; suspension != nil {
-		known = min(began.Sub(suspension.Set.At), unknown)
+	if pausedAt := t.chain.review.pausedAt; suspension != nil {
+		known = min(now.Sub(suspension.Set.At), unknown)
 		t.timesheet.add(order.BySuspension, known)
-	} else if state != nil && state.Mode > order.Active && state.Changed.ModeAt != 0 {
-		known = min(began.Sub(state.Changed.ModeAt), unknown)
+	} else if pausedAt != 0 {
+		known = min(now.Sub(pausedAt), unknown)
 		t.timesheet.add(order.ByPause, known)
 	}
 	t.timesheet.add(order.ByUnknown, unknown-max(known, 0))
