@@ -83,6 +83,8 @@ type Filter struct {
 	State  State
 	// Reason chooses the orders that failed for it.
 	Reason string
+	// Suspension chooses the orders that the suspension of this name has stopped.
+	Suspension string
 }
 
 // List yields open orders in key order, or ended ones newest first within each shard. An error is the last item.
@@ -92,7 +94,7 @@ func (c *Client) List(ctx context.Context, f Filter) iter.Seq2[*Order, error] {
 		recovering bool
 	}
 	return pages(position{}, func(at position) ([]Order, *position, error) {
-		query := url.Values{"prefix": {f.Prefix}, "state": {string(f.State)}, "reason": {f.Reason}, "after": {at.after}, "limit": {pageSize}}
+		query := url.Values{"prefix": {f.Prefix}, "state": {string(f.State)}, "reason": {f.Reason}, "suspension": {f.Suspension}, "after": {at.after}, "limit": {pageSize}}
 		maps.DeleteFunc(query, func(_ string, value []string) bool { return value[0] == "" })
 		page, err := read[OrderPage](ctx, c, request{path: "/v1/orders?" + query.Encode(), patience: f.patience()})
 		if err != nil {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"iter"
 	"net/http"
@@ -50,19 +49,25 @@ type Suspension struct {
 type Stopped struct {
 	// Covered are all the unsigned orders that it covers, whether they are due or not.
 	Covered int `json:"covered"`
-	// WouldHaveGone are the Passed ones, and those that are due and have no verdict.
+	// Due have been due while suspended, whatever their checks said. A lift that cancels takes them all but the Runs.
+	Due int `json:"due"`
+	// WouldHaveGone are those of Due that have Passed, or have no verdict.
 	WouldHaveGone int `json:"would_have_gone"`
-	// Passed have passed a check since it was set.
+	// Passed have passed a check.
 	Passed int `json:"passed"`
-	// Runs are those of WouldHaveGone that a watch keeps. No lift cancels them: each goes if its resolver still owes it.
+	// Runs are those of Due that a watch keeps. No lift cancels them: each goes if its resolver still owes it.
 	Runs int `json:"runs"`
-	// Failing are due, and their checks have only failed. Any lift releases them.
+	// Failing are those of Due whose checks have only failed.
 	Failing int `json:"failing"`
+	// Dependents are other orders that would fail with the cancelled ones, since they are `after` them.
+	Dependents int `json:"dependents"`
 }
 
 // SuspensionList is the reply of GET /v1/suspensions.
 type SuspensionList struct {
 	Suspensions []Suspension `json:"suspensions"`
+	// SilentShards did not answer. The counts lack their orders, and the list any suspension that only they have.
+	SilentShards []int `json:"silent_shards,omitzero"`
 }
 
 // Rehearsal is when an order's check first passed under its latest suspension.
@@ -76,11 +81,11 @@ type LiftInput struct {
 	Name string `json:"name" jsonschema:"required"`
 	// SetIn is the suspension's, so that a copy of this request that is delayed lifts no later one.
 	SetIn []uint64 `json:"set_in" jsonschema:"required,maxItems=1024"`
-	// Orders says what becomes of those that would have gone. Another keeper may have made their trades.
+	// Orders says what becomes of those that have been due. Another keeper may have made their trades.
 	Orders string `json:"orders" jsonschema:"required,enum=release,enum=cancel"`
 }
 
-// What a lift does with the orders that would have gone.
+// What a lift does with the orders that have been due.
 const (
 	LiftReleases = "release"
 	LiftCancels  = "cancel"
@@ -88,7 +93,7 @@ const (
 
 // Suspensions returns those in force, with their counts.
 func (c *Client) Suspensions(ctx context.Context) (*SuspensionList, error) {
-	return read[SuspensionList](ctx, c, request{path: "/v1/suspensions"})
+	return read[SuspensionList](ctx, c, request{path: "/v1/suspensions", patience: bulkPatience})
 }
 
 // Suspend needs an admin token, and is safe to repeat. Once it has succeeded, no order that it covers gets a try. Those that are signed finish.
@@ -107,27 +112,24 @@ func (c *Client) Suspend(ctx context.Context, input SuspendInput) (*SuspensionLi
 	}
 }
 
-// Lift needs an admin token, and is safe to repeat. It returns the suspensions that are left.
+// Lift needs an admin token, and is safe to repeat. It returns the suspensions that are left, among which one that cancels
+// many orders is still Lifting. It is ErrConflict if another request has lifted it the other way.
 func (c *Client) Lift(ctx context.Context, input LiftInput) (*SuspensionList, error) {
 	return change[SuspensionList](ctx, c, http.MethodPost, "/v1/suspensions/lift", input)
 }
 
-// Rehearsed yields the orders that a suspension covers, and that are due or would have gone: those that are open, and then those that
-// have failed since it was set. It reads through the whole history. An error is the last item.
+// Rehearsed yields the orders that a suspension has stopped: the open ones that have been due, and then those that passed a check
+// and have since failed. It reads through the whole history. An error is the last item.
 func (c *Client) Rehearsed(ctx context.Context, s *Suspension) iter.Seq2[*Order, error] {
-	wanted := func(o *Order) bool {
-		covered := o.ChainID == s.ChainID && (s.Contract == common.Address{} || s.Contract == o.To) && bytes.HasPrefix(o.Data, s.Selector)
-		return covered && o.Nonce == nil && (o.State == Queued || o.WouldHaveGone != nil) && (o.EndedAt.IsZero() || o.EndedAt.After(s.Set.At))
-	}
 	return func(yield func(*Order, error) bool) {
 		seen := map[string]bool{} // One that fails meanwhile is in both lists.
 		for _, state := range []State{"", Failed} {
-			for o, err := range c.List(ctx, Filter{Prefix: s.Prefix, State: state}) {
+			for o, err := range c.List(ctx, Filter{Prefix: s.Prefix, State: state, Suspension: s.Name}) {
 				if err != nil {
 					yield(nil, err)
 					return
 				}
-				if wanted(o) && !seen[o.Key] {
+				if !seen[o.Key] {
 					if seen[o.Key] = true; !yield(o, nil) {
 						return
 					}

@@ -50,7 +50,7 @@ func TestARehearsalSignsNothingOnAnyShardUntilItIsLifted(t *testing.T) {
 			must.Get(c.api.Cancel(c.ctx(), due[0]))
 			c.suspend("report rehearsal", true, slices.Concat(due, stops, []string{"cancelled"})...)
 			c.suspend("add slip --chain 9001 --function exectue(uint256)", false, "not named in the allow list")
-			c.suspend("lift rehearsal", false, "15 would have gone", "--release")
+			c.suspend("lift rehearsal", false, "15 have been due", "--cancel takes 15", "--release")
 			c.suspend("lift rehearsal --cancel", true, "Lifted")
 			for _, key := range slices.Concat(due, stops) {
 				c.fails(key, "cancelled")
@@ -58,7 +58,7 @@ func TestARehearsalSignsNothingOnAnyShardUntilItIsLifted(t *testing.T) {
 			late := c.submit(c.trades("late", 8)...)
 			c.confirm(c.trades("after", 8)...)
 			c.unsigned(late...)
-			c.suspend("lift late --release", true, "8 would have gone")
+			c.suspend("lift late --release", true, "8 have been due")
 			c.reach(client.Confirmed, late...)
 			if fills := c.fills(); fills != 4+8+8 {
 				t.Errorf("the chain has %d trades", fills)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -17,9 +18,9 @@ import (
 
 type suspendCommand struct {
 	Add    suspendAddCommand    `cmd:"" help:"Sign none of a chain's orders, or of those that the flags choose. They are still accepted and checked."`
-	List   suspendListCommand   `cmd:"" help:"Show each suspension, and count the orders that would have gone."`
+	List   suspendListCommand   `cmd:"" help:"Show each suspension, and count the orders that have been due."`
 	Report suspendReportCommand `cmd:"" help:"List the orders that would have gone under a suspension, and when."`
-	Lift   suspendLiftCommand   `cmd:"" help:"End a suspension, and release or cancel the orders that would have gone."`
+	Lift   suspendLiftCommand   `cmd:"" help:"End a suspension, and release or cancel the orders that have been due."`
 }
 
 type suspendAddCommand struct {
@@ -50,9 +51,22 @@ func (c *suspendAddCommand) Run(ctx context.Context) error {
 type suspendListCommand struct{ apiFlags }
 
 func (c *suspendListCommand) Run(ctx context.Context) error {
-	return askAPI(ctx, &c.apiFlags, tables.Suspensions, func(ctx context.Context, api *client.Client) (*client.SuspensionList, error) {
-		return api.Suspensions(ctx)
-	})
+	var list *client.SuspensionList
+	if err := askAPI(ctx, &c.apiFlags, tables.Suspensions, func(ctx context.Context, api *client.Client) (_ *client.SuspensionList, err error) {
+		list, err = api.Suspensions(ctx)
+		return list, err
+	}); err != nil {
+		return err
+	}
+	return lacksShard(list)
+}
+
+// lacksShard returns nil if every shard is in a list.
+func lacksShard(list *client.SuspensionList) error {
+	if len(list.SilentShards) == 0 {
+		return nil
+	}
+	return undecided("shard %d does not answer, so its suspensions and its orders are left out", list.SilentShards[0])
 }
 
 var errNoSuspension = errors.New("there is no suspension")
@@ -64,7 +78,7 @@ func suspensionsNamed(ctx context.Context, api *client.Client, name string) (*cl
 		return nil, err
 	}
 	if list.Suspensions = slices.DeleteFunc(list.Suspensions, func(s client.Suspension) bool { return s.Name != name }); len(list.Suspensions) == 0 {
-		return nil, fmt.Errorf("%w named %q", errNoSuspension, name)
+		return nil, cmp.Or(lacksShard(list), fmt.Errorf("%w named %q", errNoSuspension, name))
 	}
 	return list, nil
 }
@@ -86,8 +100,8 @@ func (c *suspendReportCommand) Run(ctx context.Context) error {
 
 type suspendLiftCommand struct {
 	Name    string `arg:"" help:"The suspension's name."`
-	Release bool   `xor:"orders" help:"Let the orders that would have gone be checked and signed."`
-	Cancel  bool   `xor:"orders" help:"Cancel them, since another keeper may have made their trades."`
+	Release bool   `xor:"orders" help:"Let the orders that have been due be checked and signed."`
+	Cancel  bool   `xor:"orders" help:"Cancel them whatever their checks said, since another keeper may have made their trades."`
 	apiFlags
 }
 
@@ -103,23 +117,56 @@ func (c *suspendLiftCommand) Run(ctx context.Context) error {
 		}
 		if err := printAnswer(&c.apiFlags, tables.Suspensions, list); err != nil {
 			return err
+		} else if !c.Cancel && !c.Release {
+			return errors.New("nothing was lifted: give --release, or --cancel if another keeper may have made the trades that have been due")
 		}
-		input := client.LiftInput{Name: c.Name, SetIn: make([]uint64, len(list.Suspensions[0].SetIn)), Orders: client.LiftReleases}
-		for _, s := range list.Suspensions {
-			for shard, setIn := range s.SetIn {
-				input.SetIn[shard] = max(input.SetIn[shard], setIn)
-			}
-		}
-		if c.Cancel {
-			input.Orders = client.LiftCancels
-		} else if !c.Release {
-			return errors.New("nothing was lifted: give --release, or --cancel if another keeper may have made the trades that would have gone")
-		}
-		if _, err = api.Lift(ctx, input); err == nil && !c.JSON {
+		if err = c.lift(ctx, api, list); err == nil && !c.JSON {
 			fmt.Println("\nLifted.")
 		}
 		return err
 	})
+}
+
+// A lift is looked at every liftPoll while it cancels. One that a silent shard holds up is made anew after partialLift.
+const liftPoll, partialLift = 100 * time.Millisecond, 3 * time.Second
+
+// lift returns once no shard has the listed suspension, or says which may.
+func (c *suspendLiftCommand) lift(ctx context.Context, api *client.Client, list *client.SuspensionList) error {
+	input := client.LiftInput{Name: c.Name, SetIn: make([]uint64, len(list.Suspensions[0].SetIn)), Orders: client.LiftReleases}
+	if c.Cancel {
+		input.Orders = client.LiftCancels
+	}
+	for nameSettings(&input, list); len(list.SilentShards) > 0; nameSettings(&input, list) {
+		briefly, cancel := context.WithTimeout(ctx, partialLift)
+		_, err := api.Lift(briefly, input)
+		if cancel(); !isUndecided(err) {
+			break
+		}
+		again, unread := api.Suspensions(ctx)
+		if unread != nil {
+			return fmt.Errorf("shard %d does not answer, and may keep the suspension: run this again once it is back: %w", list.SilentShards[0], err)
+		}
+		list = again
+	}
+	left, err := api.Lift(ctx, input)
+	for err == nil && slices.ContainsFunc(left.Suspensions, func(s client.Suspension) bool { return s.Name == c.Name && s.Lifting }) {
+		time.Sleep(liftPoll)
+		if left, err = api.Lift(ctx, input); err != nil {
+			return undecided("it is lifted, and stays in force while the stores cancel the rest of its orders, which `kestrel suspend list` counts: %v", err)
+		}
+	}
+	return err
+}
+
+// nameSettings has a lift name a list's suspension in each shard for which it names none yet.
+func nameSettings(input *client.LiftInput, list *client.SuspensionList) {
+	for _, s := range list.Suspensions {
+		for shard, setIn := range s.SetIn {
+			if s.Name == input.Name {
+				input.SetIn[shard] = cmp.Or(input.SetIn[shard], setIn)
+			}
+		}
+	}
 }
 
 // liftUnset lifts a suspension that no shard has, so that a request to add it which is still on its way sets nothing.

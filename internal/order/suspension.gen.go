@@ -9,8 +9,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Rehearsal) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.PassedIn)
 	o = msgp.AppendUint64(o, z.FailedIn)
 	o, err = z.PassedAt.MarshalMsg(o)
@@ -19,6 +19,7 @@ func (z *Rehearsal) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendUint64(o, z.Block)
+	o = msgp.AppendUint64(o, z.DueIn)
 	return
 }
 
@@ -63,6 +64,14 @@ func (z *Rehearsal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.DueIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DueIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -77,15 +86,15 @@ func (z *Rehearsal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Rehearsal) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.PassedAt.Msgsize() + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + z.PassedAt.Msgsize() + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*packedAddress)(&z.Contract).MarshalMsg(o)
@@ -117,6 +126,12 @@ func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendNil(o)
 	} else {
 		o = msgp.AppendUint64(o, *z.At)
+	}
+	o = msgp.AppendUint64(o, z.LiftedIn)
+	o, err = z.UnmarkedFrom.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnmarkedFrom")
+		return
 	}
 	return
 }
@@ -237,6 +252,22 @@ func (z *Suspension) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LiftedIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LiftedIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.UnmarkedFrom.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnmarkedFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,5 +288,6 @@ func (z *Suspension) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
+	s += msgp.Uint64Size + z.UnmarkedFrom.Msgsize()
 	return
 }

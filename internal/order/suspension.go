@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -16,6 +17,9 @@ import (
 // SuspensionsFrom is the first version that has suspensions.
 const SuspensionsFrom = 8
 
+// MarksDueFrom is the first version that remembers which suspended orders have been due. No lift that cancels is proposed before it.
+const MarksDueFrom = 9
+
 // Suspension keeps some of a chain's orders from getting a try. Each shard has its own copy. It is immutable once shared.
 type Suspension struct {
 	Name    string
@@ -28,22 +32,28 @@ type Suspension struct {
 	// The ledger sets the rest. SetIn is the index of the entry that set it.
 	Set   Change
 	SetIn uint64
-	// LiftedBy, unless empty, is the token in whose name the orders from Next to Last are yet to be cancelled, if they would have gone.
+	// LiftedBy, unless empty, is the token in whose name the orders from Next to Last are yet to be cancelled, if they had been due.
 	LiftedBy   string
 	Next, Last ID
-	// Since is the entry from which the chain has had some suspension without a break. So one that replaces another takes over its passes.
+	// Since is the entry from which the chain has had some suspension without a break. So one that replaces another takes over what it found.
 	Since uint64
 	// At, in a request, is the only position at which it may be set, unless it is nil. A shard's position is the index of its last lift.
 	At *uint64
+	// LiftedIn is the entry of the lift that cancels, from version 9.
+	LiftedIn uint64
+	// UnmarkedFrom, unless zero, is the time of Since, which was before version 9.
+	UnmarkedFrom Time
 }
 
-// Rehearsal is what was found of an order's check while it was suspended.
+// Rehearsal is what was found of an order while it was suspended.
 type Rehearsal struct {
 	// PassedIn and FailedIn are the indexes of the entries that recorded that, or zero.
 	PassedIn, FailedIn uint64
 	// PassedAt and Block are of the pass.
 	PassedAt Time
 	Block    uint64
+	// DueIn is the entry from which it was due, or its suspension's Since if that is all that is known. It is set from version 9.
+	DueIn uint64
 }
 
 // nameFault says why text cannot name a watch or a suspension, or returns nil.
@@ -83,12 +93,40 @@ func (s *Suspension) Failed(o *Order) bool {
 	return o.Rehearsal != nil && o.Rehearsal.FailedIn >= s.SetIn
 }
 
-// WouldHaveGone reports whether an open order without a slot would have gone but for the suspension. One that is due and has no verdict is taken to.
-func (s *Suspension) WouldHaveGone(o *Order) bool {
-	return s.Covers(o.Spec) && (s.Passed(o) || o.State == Queued && !s.Failed(o))
+// IsDue reports whether an order is queued or blocked, or would be queued but for a hold.
+func (o *Order) IsDue(now Time) bool {
+	held := o.State == Waiting && o.Hold != 0 && o.Spec.Trigger == nil && o.Spec.After == "" && o.Spec.NotBefore <= now
+	return o.State == Queued || o.Blocked() || held
 }
 
-// HasStopped reports whether a lift that cancels takes an order. It spares a watch's run, whose resolver knows whether another keeper has made that trade.
-func (s *Suspension) HasStopped(o *Order) bool {
-	return s.WouldHaveGone(o) && !IsRunKey(o.Spec.Key)
+// DueIn returns the entry from which a covered order that is open and has no slot was due, or zero if it has not been due
+// under a suspension since the chain last had none. Every change marks an order that is due, so one without a mark has been due all along.
+func (s *Suspension) DueIn(o *Order, now Time) uint64 {
+	since, r := max(s.Since, 1), cmp.Or(o.Rehearsal, &Rehearsal{})
+	unmarked := max(r.PassedIn, r.FailedIn) >= since || s.UnmarkedFrom != 0 && o.Story != nil && o.Story.Until() >= s.UnmarkedFrom
+	switch {
+	case r.DueIn >= since:
+		return r.DueIn
+	case o.IsDue(now), unmarked:
+		return since
+	}
+	return 0
+}
+
+// HasStopped reports whether it has kept an order from going: one that is open and has been due, or one that passed its check and then failed.
+// Its counts, its report and its lift all go by this.
+func (s *Suspension) HasStopped(o *Order, now Time) bool {
+	switch {
+	case o.HasSlot() || !s.Covers(o.Spec):
+		return false
+	case o.Ended():
+		return s.Passed(o)
+	}
+	dueIn := s.DueIn(o, now)
+	return dueIn != 0 && (s.LiftedIn == 0 || dueIn <= s.LiftedIn)
+}
+
+// Cancels reports whether a lift that cancels takes an order. It spares a watch's run, whose resolver knows whether another keeper has made that trade.
+func (s *Suspension) Cancels(o *Order, now Time) bool {
+	return !o.Ended() && s.HasStopped(o, now) && !IsRunKey(o.Spec.Key)
 }

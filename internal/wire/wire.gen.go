@@ -18102,8 +18102,8 @@ func (z Support) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SuspensionView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	if z.Suspension == nil {
 		o = msgp.AppendNil(o)
 	} else {
@@ -18118,6 +18118,7 @@ func (z *SuspensionView) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Failing)
 	o = msgp.AppendInt(o, z.Runs)
 	o = msgp.AppendInt(o, z.Covered)
+	o = msgp.AppendInt(o, z.Dependents)
 	return
 }
 
@@ -18189,6 +18190,14 @@ func (z *SuspensionView) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Dependents, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Dependents")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -18209,7 +18218,7 @@ func (z *SuspensionView) Msgsize() (s int) {
 	} else {
 		s += z.Suspension.Msgsize()
 	}
-	s += msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s += msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 

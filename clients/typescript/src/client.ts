@@ -209,7 +209,7 @@ export class Kestrel {
     return this.#set(`/v1/chains/${chainId}`, settings, options);
   }
 
-  /** Returns the suspensions that are in force, with their counts. */
+  /** Returns the suspensions that are in force, with their counts. One that a shard lacks, or is silent about, has `trouble`. */
   async suspensions(options?: CallOptions): Promise<Suspension[]> {
     return (await this.#look<SuspensionList>("/v1/suspensions", options)).suspensions;
   }
@@ -229,7 +229,7 @@ export class Kestrel {
   }
 
   /**
-   * Ends one that `suspensions` or `suspend` has returned, and releases or cancels the orders that would have gone.
+   * Ends one that `suspensions` or `suspend` has returned, and releases or cancels the orders that have been due.
    * Needs an admin token. Returns the suspensions that are left.
    */
   async lift({ name, setIn }: Suspension, orders: "release" | "cancel", options?: CallOptions): Promise<Suspension[]> {

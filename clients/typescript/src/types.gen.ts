@@ -1430,21 +1430,29 @@ export interface Stopped {
    */
   covered: number;
   /**
-   * `wouldHaveGone` are the `passed` ones, and those that are due and have no verdict.
+   * `due` have been due while suspended, whatever their checks said. A lift that cancels takes them all but the `runs`.
+   */
+  due: number;
+  /**
+   * `wouldHaveGone` are those of `due` that have `passed`, or have no verdict.
    */
   wouldHaveGone: number;
   /**
-   * `passed` have passed a check since it was set.
+   * `passed` have passed a check.
    */
   passed: number;
   /**
-   * `runs` are those of `wouldHaveGone` that a watch keeps. No lift cancels them: each goes if its resolver still owes it.
+   * `runs` are those of `due` that a watch keeps. No lift cancels them: each goes if its resolver still owes it.
    */
   runs: number;
   /**
-   * `failing` are due, and their checks have only failed. Any lift releases them.
+   * `failing` are those of `due` whose checks have only failed.
    */
   failing: number;
+  /**
+   * `dependents` are other orders that would fail with the cancelled ones, since they are `after` them.
+   */
+  dependents: number;
 }
 
 /**
@@ -1660,4 +1668,8 @@ export interface SuspendInput {
  */
 export interface SuspensionList {
   suspensions: Suspension[];
+  /**
+   * `silentShards` did not answer. The counts lack their orders, and the list any suspension that only they have.
+   */
+  silentShards?: number[];
 }

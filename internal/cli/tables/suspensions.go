@@ -22,20 +22,29 @@ func (t table) suspensions(all []client.Suspension) {
 	for _, s := range all {
 		var notes []string
 		if n := s.Stopped; n != nil {
-			notes = append(notes, fmt.Sprintf("of %d unsigned, %d would have gone (%d passed a check, %d due with no verdict), %d only failed theirs",
-				n.Covered, n.WouldHaveGone, n.Passed, n.WouldHaveGone-n.Passed, n.Failing))
-			if n.Runs > 0 {
-				notes = append(notes, fmt.Sprintf("%d of those that would have gone are watches' runs, which go on after any lift", n.Runs))
-			}
+			notes = append(notes, counted(n)...)
 		}
 		if s.Lifting {
-			notes = append(notes, "it ends once those that would have gone are cancelled")
+			notes = append(notes, "it ends once those that have been due are cancelled")
 		}
 		if s.Trouble != "" {
 			notes = append(notes, s.Trouble)
 		}
 		t.row(s.Name, s.ChainID, covered(&s), s.Set, strings.Join(notes, "; "))
 	}
+}
+
+func counted(n *client.Stopped) []string {
+	notes := []string{fmt.Sprintf("of %d unsigned, %d have been due (%d passed a check, %d only failed theirs, %d have no verdict)",
+		n.Covered, n.Due, n.Passed, n.Failing, n.WouldHaveGone-n.Passed)}
+	if n.Runs > 0 {
+		notes = append(notes, fmt.Sprintf("%d of those are watches' runs, which go on after any lift", n.Runs))
+	}
+	notes = append(notes, fmt.Sprintf("--cancel takes %d", n.Due-n.Runs))
+	if n.Dependents > 0 {
+		notes = append(notes, fmt.Sprintf("%d more are after those, and would fail with them", n.Dependents))
+	}
+	return notes
 }
 
 func covered(s *client.Suspension) string {
@@ -52,7 +61,7 @@ func covered(s *client.Suspension) string {
 	return cmp.Or(strings.Join(parts, ", "), "all orders")
 }
 
-// Rehearsal prints when each order would have been signed, the earliest first, and then the due orders that never would.
+// Rehearsal prints when each order would have been signed, the earliest first, and then the others that have been due.
 func Rehearsal(w io.Writer, orders []*client.Order) error {
 	passed := slices.DeleteFunc(slices.Clone(orders), func(o *client.Order) bool { return o.WouldHaveGone == nil })
 	slices.SortStableFunc(passed, func(a, b *client.Order) int { return a.WouldHaveGone.At.Compare(b.WouldHaveGone.At) })
@@ -63,7 +72,7 @@ func Rehearsal(w io.Writer, orders []*client.Order) error {
 		}
 		for _, o := range orders {
 			if o.WouldHaveGone == nil {
-				t.row(o.Key, "no", "", o.State, "it is due, and no check has passed")
+				t.row(o.Key, "not seen", "", o.State, "it has been due, and no check has passed")
 			}
 		}
 	})

@@ -37,7 +37,17 @@ func (s *server) list(x *exchange) *client.Problem {
 	pages, refusal := s.readPages(x, list, make(cursor, len(s.Store.Shards)))
 	if refusal == nil {
 		orders, next := mergePages(pages, limit)
-		s.sendPage(x, "orders", orders, next, pages...)
+		refusal = s.sendOrders(x, list, orders, next, pages)
+	}
+	return refusal
+}
+
+func (s *server) sendOrders(x *exchange, list wire.List, orders []*order.Order, next any, from []*wire.Reply) (refusal *client.Problem) {
+	if name := x.query.Get("suspension"); name != "" {
+		orders, refusal = s.stoppedBy(x, name, s.shardsWith(list.Prefix), orders)
+	}
+	if refusal == nil {
+		s.sendPage(x, "orders", orders, next, from...)
 	}
 	return refusal
 }
@@ -123,8 +133,7 @@ func (s *server) listEnded(x *exchange, list wire.List) *client.Problem {
 	if slices.Max(before) > 0 {
 		next = new(before.encode(salt))
 	}
-	s.sendPage(x, "orders", orders, next, pages...)
-	return nil
+	return s.sendOrders(x, list, orders, next, pages)
 }
 
 // newestFirst merges pages, and moves the cursor to the orders that are left over.

@@ -35,7 +35,7 @@ func (s *server) routes() []route {
 		{"POST /v1/orders/cancel", s.cancelPrefix, tokens.Submit, &l.cancels, maxOrderBody, nil},
 		{"GET /v1/position", s.position, tokens.Read, &l.positions, 0, []string{"prefix", "partial", "within"}},
 		{"GET /v1/orders/{key}", s.get, tokens.Read, nil, 0, []string{"wait", "timeout", "include"}},
-		{"GET /v1/orders", s.list, tokens.Read, &l.pages, 0, []string{"prefix", "state", "reason", "after", "limit"}},
+		{"GET /v1/orders", s.list, tokens.Read, &l.pages, 0, []string{"prefix", "state", "reason", "suspension", "after", "limit"}},
 		{"GET /v1/transactions/{hash}", s.transaction, tokens.Read, &l.pages, 0, nil},
 		{"GET /v1/carriers/{hash}", s.carrier, tokens.Read, &l.pages, 0, nil},
 		{"GET /v1/events", s.events, tokens.Read, &l.streams, 0, []string{"cursor", "prefix"}},

@@ -56,7 +56,7 @@ func (s *server) suspend(x *exchange) *client.Problem {
 			return refusal
 		}
 	}
-	return s.changeSuspensions(x, at, func(shard int) wire.Request {
+	return s.changeSuspensions(x, at, needsSuspensions, func(shard int) wire.Request {
 		own := *asked
 		own.At = at[shard]
 		return wire.Request{Suspend: &own}
@@ -114,19 +114,23 @@ func (s *server) lift(x *exchange) *client.Problem {
 	} else if len(input.SetIn) != len(s.Store.Shards) {
 		return fieldProblem(client.CodeInvalidField, "set_in", "must be as GET /v1/suspensions gives it")
 	}
-	return s.changeSuspensions(x, nil, func(shard int) wire.Request {
+	needs := needsSuspensions
+	if input.Orders == client.LiftCancels {
+		needs = needsMarks
+	}
+	return s.changeSuspensions(x, nil, needs, func(shard int) wire.Request {
 		return wire.Request{Lift: &wire.Lift{Name: input.Name, SetIn: input.SetIn[shard], Cancel: input.Orders == client.LiftCancels}}
 	})
 }
 
 // changeSuspensions asks every shard, whatever the others answer. One that has no such suspension to lift has nothing left to do.
-func (s *server) changeSuspensions(x *exchange, at logPosition, request func(shard int) wire.Request) *client.Problem {
+func (s *server) changeSuspensions(x *exchange, at logPosition, needs feature, request func(shard int) wire.Request) *client.Problem {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	present := slices.Clone(at)
 	overviews, changed := make([]*wire.Overview, len(s.Store.Shards)), make([]bool, len(s.Store.Shards))
 	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		if refusal := s.lacksSuspensions(ctx, shard); refusal != nil {
+		if refusal := s.lacks(ctx, shard, needs); refusal != nil {
 			return refusal
 		}
 		reply, unsure, refusal := x.changeUntil(ctx, shard, request(shard.Number))
@@ -158,31 +162,78 @@ func (s *server) changeSuspensions(x *exchange, at logPosition, request func(sha
 	return refusal
 }
 
-func (s *server) lacksSuspensions(ctx context.Context, shard *storeclient.Shard) *client.Problem {
-	version, refusal := s.versionUpTo(ctx, shard, order.SuspensionsFrom)
-	if refusal == nil && version < order.SuspensionsFrom {
-		return needsUpgrade("suspension", order.SuspensionsFrom, version)
+// feature is a field's name in a refusal, and the version that it needs.
+type feature struct {
+	field string
+	from  uint8
+}
+
+var needsSuspensions, needsMarks = feature{"suspension", order.SuspensionsFrom}, feature{"cancel", order.MarksDueFrom}
+
+func (s *server) lacks(ctx context.Context, shard *storeclient.Shard, needs feature) *client.Problem {
+	version, refusal := s.versionUpTo(ctx, shard, needs.from)
+	if refusal == nil && version < needs.from {
+		return needsUpgrade(needs.field, needs.from, version)
 	}
 	return refusal
 }
 
-// suspensions fails unless every shard answers, since an operator decides by its counts. The status lists them meanwhile.
+// suspensions lists those of the shards that answer, so that they can be lifted there. An empty list is every shard's word.
 func (s *server) suspensions(x *exchange) *client.Problem {
 	overviews := make([]*wire.Overview, len(s.Store.Shards))
-	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		if refusal := s.lacksSuspensions(x.request.Context(), shard); refusal != nil {
+	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
+		reply, refusal := read(x.request.Context(), shard, wire.Request{Stopped: true, By: x.reader()})
+		if refusal != nil {
+			return refusal
+		} else if version := reply.Overview.Versions.Cluster; version < needsSuspensions.from {
+			return needsUpgrade(needsSuspensions.field, needsSuspensions.from, version)
+		}
+		overviews[shard.Number] = reply.Overview
+		return nil
+	})
+	list := client.SuspensionList{Suspensions: suspensionsOf(overviews, true)}
+	if refusal := cmp.Or(refusals...); refusal != nil && len(list.Suspensions) == 0 {
+		return refusal
+	}
+	for shard, refusal := range refusals {
+		if refusal != nil {
+			list.SilentShards = append(list.SilentShards, shard)
+		}
+	}
+	x.sendValue(list)
+	return nil
+}
+
+// stoppedBy returns those of some shards' orders that a suspension has stopped. They show no pass from before the chain last had none.
+func (s *server) stoppedBy(x *exchange, name string, shards []*storeclient.Shard, orders []*order.Order) (stopped []*order.Order, _ *client.Problem) {
+	named := make([]*order.Suspension, len(s.Store.Shards))
+	if refusal := cmp.Or(onEach(shards, func(shard *storeclient.Shard) *client.Problem {
+		reply, refusal := read(x.request.Context(), shard, wire.Request{Overview: true, By: x.reader()})
+		if refusal != nil {
 			return refusal
 		}
-		reply, refusal := read(x.request.Context(), shard, wire.Request{Stopped: true, By: x.reader()})
-		if refusal == nil {
-			overviews[shard.Number] = reply.Overview
+		for _, view := range reply.Overview.Suspensions {
+			if view.Suspension.Name == name {
+				named[shard.Number] = view.Suspension
+			}
 		}
-		return refusal
-	})...)
-	if refusal == nil {
-		x.sendValue(client.SuspensionList{Suspensions: suspensionsOf(overviews, true)})
+		return nil
+	})...); refusal != nil {
+		return nil, refusal
+	} else if cmp.Or(named...) == nil {
+		return nil, fieldProblem(client.CodeInvalidField, "suspension", "names none that is in force")
 	}
-	return refusal
+	now := order.TimeOf(time.Now())
+	for _, o := range orders {
+		if suspension := named[s.Store.Owner(o.Spec.Key).Number]; suspension != nil && suspension.HasStopped(o, now) {
+			if !suspension.Passed(o) {
+				o = new(*o)
+				o.Rehearsal = nil
+			}
+			stopped = append(stopped, o)
+		}
+	}
+	return stopped, nil
 }
 
 // suspensionsOf sums up each shard's overview, which may be nil. counted means that they have the counts.
@@ -203,8 +254,8 @@ func suspensionsOf(overviews []*wire.Overview, counted bool) (all []client.Suspe
 			if sum.SetIn[shard], sum.Lifting = s.SetIn, sum.Lifting || s.LiftedBy != ""; counted {
 				n := cmp.Or(sum.Stopped, &client.Stopped{})
 				sum.Stopped = &client.Stopped{
-					Covered: n.Covered + view.Covered, WouldHaveGone: n.WouldHaveGone + view.Stopped, Passed: n.Passed + view.Passed,
-					Runs: n.Runs + view.Runs, Failing: n.Failing + view.Failing,
+					Covered: n.Covered + view.Covered, Due: n.Due + view.Stopped + view.Failing, WouldHaveGone: n.WouldHaveGone + view.Stopped, Passed: n.Passed + view.Passed,
+					Runs: n.Runs + view.Runs, Failing: n.Failing + view.Failing, Dependents: n.Dependents + view.Dependents,
 				}
 			}
 		}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -77,5 +78,62 @@ func TestAClientLearnsEachShardsPositionAndASilentShardHoldsUpNoOther(t *testing
 	r.expect("POST /v1/suspensions/add?position=5.", body, http.StatusBadRequest, client.CodeInvalidField)
 	if _, err := r.client().Suspend(t.Context(), client.SuspendInput{Name: "s", ChainID: 9001}); err != nil || !granted[0].Load() || !granted[1].Load() {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Bug 885.
+func TestTheShardsThatAnswerListTheirSuspensionsAndAnEmptyListIsEveryShardsWord(t *testing.T) {
+	var standing atomic.Bool
+	r := newRig(t, 2)
+	r.play(func(shard int, _ *wire.Request) *wire.Reply {
+		o := overviewOf(shard)
+		if o.Versions.Cluster = order.SuspensionsFrom; shard == 1 {
+			return &wire.Reply{Problem: wire.Denied}
+		} else if standing.Load() {
+			o.Suspensions = []wire.SuspensionView{{Suspension: &order.Suspension{Name: "s", SetIn: 7}, Stopped: 2, Failing: 1}}
+		}
+		return &wire.Reply{Overview: o}
+	})
+	r.expect("GET /v1/suspensions", "", http.StatusServiceUnavailable, client.CodeUnavailable)
+	standing.Store(true)
+	list := as[client.SuspensionList](t, r.expect("GET /v1/suspensions", "", http.StatusOK, ""))
+	if s := list.Suspensions[0]; !slices.Equal(list.SilentShards, []int{1}) || !slices.Equal(s.SetIn, []uint64{7, 0}) || s.Stopped.Due != 3 {
+		t.Errorf("got %+v", list)
+	}
+}
+
+func TestALiftThatCancelsReachesNoLeaderOfVersion8(t *testing.T) {
+	r := newRig(t, 1)
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		o := overviewOf(shard)
+		if o.Versions.Cluster = order.SuspensionsFrom; request.Lift != nil && request.Lift.Cancel {
+			t.Error("it is asked to cancel")
+		}
+		return &wire.Reply{Overview: o}
+	})
+	if got := r.send(r.request("POST /v1/suspensions/lift", `{"name":"s","set_in":[7],"orders":"cancel"}`)); got.problem.Code != client.CodeNeedsUpgrade {
+		t.Errorf("got %s", got.body)
+	}
+	r.expect("POST /v1/suspensions/lift", `{"name":"s","set_in":[7],"orders":"release"}`, http.StatusOK, "")
+}
+
+// Bug 883.
+func TestAReportHasNoPassFromAnEarlierSuspension(t *testing.T) {
+	saved := func(key string, state order.State, passedIn uint64) order.Redacted {
+		return order.Redact(&order.Order{Spec: &order.Spec{Key: key, ChainID: 9001}, State: state, Rehearsal: &order.Rehearsal{PassedIn: passedIn, PassedAt: 1}})
+	}
+	r := newRig(t, 1)
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if request.List != nil {
+			return &wire.Reply{Orders: []order.Redacted{saved("due again", order.Queued, 3), saved("passed", order.Waiting, 8), saved("resting", order.Waiting, 3)}}
+		}
+		o := overviewOf(shard)
+		o.Suspensions = []wire.SuspensionView{{Suspension: &order.Suspension{Name: "s", ChainID: 9001, SetIn: 9, Since: 7}}}
+		return &wire.Reply{Overview: o}
+	})
+	r.expect("GET /v1/orders?suspension=other", "", http.StatusBadRequest, client.CodeInvalidField)
+	got := as[client.OrderPage](t, r.expect("GET /v1/orders?suspension=s", "", http.StatusOK, "")).Orders
+	if len(got) != 2 || got[0].WouldHaveGone != nil || got[1].WouldHaveGone == nil {
+		t.Errorf("got %+v", got)
 	}
 }

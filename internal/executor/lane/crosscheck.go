@@ -142,7 +142,7 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 	for _, c := range h.open {
 		delete(h.listed, c.item.Order)
 		switch result := c.crossCheck.Result(answers); {
-		case c.item.Blocked && result.Passed:
+		case c.item.Blocked && (result.Passed || result.Failure != order.Failure{}):
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 		case c.item.Measures && result.Passed:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))

@@ -50,6 +50,7 @@ type checker struct {
 	suspensions []*order.Suspension
 	// suspenders are the tokens of the requests that it has granted, each of which is used for one request and its copies.
 	suspenders []string
+	lifts      lifts
 	hindrances hindrances
 	pasts
 	carriages

@@ -20,6 +20,7 @@ const firedFor = 60 * time.Second
 func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome, changes []ledger.Change) {
 	k.version = state.Version()
 	k.auditRecovery(state, command, outcomes)
+	earlierLifts := len(k.lifts.made)
 	for i, op := range command.Ops {
 		k.auditSuspensions(&op, &outcomes[i])
 		switch {
@@ -41,6 +42,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 	for _, change := range changes {
 		k.auditChange(k.withItsTerms(k.withSignatures(change.New)), command.Time)
 	}
+	k.auditLifts(state, changes, earlierLifts)
 	for i := range command.Ops {
 		k.auditShrink(state, &command.Ops[i])
 	}

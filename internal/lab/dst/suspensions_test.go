@@ -12,7 +12,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// No order gets a try between the entries that set and lift a suspension which covers it. Lifting cancels only orders that were due.
+// No order gets a try between the entries that set and lift a suspension which covers it.
 // No copy of a request that was granted sets a suspension again.
 
 // lifter is the token of the operator who lifts suspensions.
@@ -26,7 +26,7 @@ func (k *checker) auditSuspensions(op *ledger.Op, out *ledger.Outcome) {
 		require(stands || !slices.Contains(k.suspenders, op.By), "a delayed copy sets the suspension %s again", op.Suspend.Name)
 		k.suspensions, k.suspenders = append(slices.Clip(k.suspensions), op.Suspend), append(slices.Clip(k.suspenders), op.By)
 	case op.Lift != nil && out.Refusal == nil:
-		k.suspensions = slices.DeleteFunc(slices.Clone(k.suspensions), func(s *order.Suspension) bool { return s.Name == op.Lift.Name })
+		k.noteLift(op.Lift)
 	case op.Journal != nil:
 		for _, signed := range op.Journal.Txs[:out.Committed] {
 			for place := 0; signed.Tx.Kind == order.Original && (place == 0 || signed.Tx.Manifest != nil && place < len(signed.Tx.Manifest.Members)); place++ {
@@ -38,6 +38,9 @@ func (k *checker) auditSuspensions(op *ledger.Op, out *ledger.Outcome) {
 
 // requireUnsuspended passes an order that was saved in the same entry, whose record is nil.
 func (k *checker) requireUnsuspended(r *record) {
+	if _, doomed := k.lifts.doomed[r]; doomed {
+		require(false, "%s is signed after a lift that was to cancel it", r.key)
+	}
 	for _, s := range k.suspensions {
 		if r == nil || r.isTopUp() {
 			return
@@ -48,7 +51,6 @@ func (k *checker) requireUnsuspended(r *record) {
 
 func (k *checker) auditLifted(r *record, old *order.Order) {
 	if r.order().CancelledBy == lifter && old.CancelledBy == "" {
-		require(slices.ContainsFunc(r.versions, func(o *order.Order) bool { return o.State == order.Queued }), "%s is cancelled, and was never due", r.key)
 		k.w.counts["cancelled by a lift"]++
 		r.cancelling = true
 	}
@@ -120,10 +122,9 @@ func TestARehearsalRecordsWhatWouldHaveGoneThroughAnElection(t *testing.T) {
 		require(view.Stopped == 3 && view.Passed == 3 && view.Failing == 1, "the counts are %+v", view)
 		w.liftAll(true)
 		w.run(time.Second)
-		for _, spec := range []*order.Spec{sound, later, stop} {
+		for _, spec := range []*order.Spec{sound, later, never, stop} {
 			w.fails(order.Cancelled, spec)
 		}
-		w.fails(order.PreconditionFailed, never)
 		c.price = -9
 		w.confirms(resting)
 	})

@@ -207,7 +207,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 	},
 	wire.Suspended: {
 		Why:    "An operator has suspended some of a chain's orders. They are accepted and checked, and not signed.",
-		Advice: "`kestrel suspend list` counts those that would have gone, and `kestrel suspend lift` releases or cancels them.",
+		Advice: "`kestrel suspend list` counts those that have been due, and `kestrel suspend lift` releases or cancels them.",
 	},
 	wire.WatchBehind: {
 		Urgent: true,

@@ -9,5 +9,6 @@ func (l *Leader) Shrink(op *ledger.Shrink, done func(count int)) {
 		done(0)
 		return
 	}
+	op.Orders = l.ledger.Unreported(op.Orders)
 	l.proposeRequest(ledger.Op{Shrink: op}, func(out ledger.Outcome) { done(out.Shrunk) })
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -8,19 +9,22 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // changeSuspension sets one or lifts one, ahead of clients' requests. It proposes no operation that an older store would skip.
 func (l *Leader) changeSuspension(s *session, r *wire.Request) {
-	op, tooEarly := ledger.Op{Suspend: r.Suspend, Lift: r.Lift, By: r.By}, l.ledger.Version() < order.SuspensionsFrom
-	if tooEarly {
-		op = ledger.Op{}
+	op := ledger.Op{Suspend: r.Suspend, Lift: r.Lift, By: r.By}
+	var tooEarly error
+	switch version := l.ledger.Version(); {
+	case version < order.SuspensionsFrom:
+		op, tooEarly = ledger.Op{}, ledger.ErrSuspensionTooEarly
+	case version < order.MarksDueFrom && r.Lift != nil && r.Lift.Cancel:
+		op, tooEarly = ledger.Op{}, ledger.ErrCancelTooEarly
 	}
 	l.propose(op, func(out ledger.Outcome) {
-		if tooEarly {
-			out.Refusal = ledger.ErrSuspensionTooEarly
-		}
+		out.Refusal = cmp.Or(tooEarly, out.Refusal)
 		if errors.Is(out.Refusal, ledger.ErrLiftedSince) {
 			s.reply(r, &wire.Reply{Problem: wire.Gone, Cursor: l.ledger.LiftedIn()})
 		} else {
@@ -44,17 +48,11 @@ func (l *Leader) trackSuspensions() {
 	l.warnings.Set("suspensions", warnings...)
 }
 
-// stepRehearsals has a chain's suspended orders sifted.
+// stepRehearsals has a chain's suspended orders checked.
 func (l *Leader) stepRehearsals(c *chainState) {
-	f := l.schedule.NextRehearsal(c.queue, c.sifting.callTime, l.now)
-	if f == nil {
-		return
+	if found := l.schedule.Rehearse(c.queue, c.sifting.callTime, l.now); len(found) > 0 {
+		l.propose(ledger.Op{Rehearsed: found}, func(ledger.Outcome) {})
 	}
-	l.askSift(c, &wire.Sift{Turn: f.Turn}, f.Orders, func(answer *wire.Sifted) {
-		if findings := l.schedule.Rehearsed(c.queue, f, answer, l.now); len(findings) > 0 {
-			l.propose(ledger.Op{Rehearsed: findings}, func(ledger.Outcome) {})
-		}
-	})
 }
 
 func (l *Leader) suspensionViews() (views []wire.SuspensionView) {
@@ -73,28 +71,65 @@ func (l *Leader) countStopped(proposed *order.Suspension) *wire.Overview {
 	if len(overview.Suspensions) == 0 {
 		return overview
 	}
+	counts := make([]stoppedCount, len(overview.Suspensions))
+	for i := range counts {
+		counts[i] = stoppedCount{l, &overview.Suspensions[i], map[order.ID]bool{}}
+	}
 	l.ledger.WalkUnsigned(1, math.MaxInt, func(o *order.Order) {
-		for i := range overview.Suspensions {
-			if view := &overview.Suspensions[i]; view.Suspension.Covers(o.Spec) {
-				countCovered(view, o)
-			}
+		for i := range counts {
+			counts[i].add(o)
 		}
 	})
 	return overview
 }
 
-func countCovered(view *wire.SuspensionView, o *order.Order) {
-	view.Covered++
-	switch s := view.Suspension; {
-	case o.HasOpenTry():
-	case s.WouldHaveGone(o):
-		if view.Stopped++; s.Passed(o) {
-			view.Passed++
-		}
-		if !s.HasStopped(o) {
-			view.Runs++
-		}
-	case o.State == order.Queued:
-		view.Failing++
+// stoppedCount fills in one suspension's counts.
+type stoppedCount struct {
+	*Leader
+	view *wire.SuspensionView
+	// follows holds what followsCancelled has found.
+	follows map[order.ID]bool
+}
+
+func (n *stoppedCount) add(o *order.Order) {
+	view, s := n.view, n.view.Suspension
+	if !s.Cancels(o, n.now.Wall) && n.followsCancelled(o) {
+		view.Dependents++
 	}
+	if s.Covers(o.Spec) {
+		view.Covered++
+	}
+	if !s.HasStopped(o, n.now.Wall) {
+		return
+	}
+	if !s.Cancels(o, n.now.Wall) {
+		view.Runs++
+	}
+	switch {
+	case s.Passed(o):
+		view.Stopped++
+		view.Passed++
+	case s.Failed(o), o.BlockedSince() != 0, n.isDisowned(o):
+		view.Failing++
+	default:
+		view.Stopped++
+	}
+}
+
+// followsCancelled reports whether an order waits, perhaps through others, for one that a lift would cancel.
+func (n *stoppedCount) followsCancelled(o *order.Order) bool {
+	if o.State != order.Waiting || !o.Dependency.Waits() {
+		return false
+	}
+	if _, known := n.follows[o.ID]; !known {
+		n.follows[o.ID] = false // They may form a ring.
+		p := n.ledger.Prerequisite(o)
+		n.follows[o.ID] = p != nil && (n.view.Suspension.Cancels(p, n.now.Wall) || n.followsCancelled(p))
+	}
+	return n.follows[o.ID]
+}
+
+func (n *stoppedCount) isDisowned(o *order.Order) bool {
+	_, standing := runAnswers{n.Leader}.Standing(o)
+	return standing == schedule.Unarmed
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/prefetch"
 	build "github.com/kestrel-perps/kestrel/internal/version"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -75,6 +76,9 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 	}
 	if l.version >= newTermsFrom && l.lineage.Raised < newTermsFrom {
 		l.meta.LastBefore8 = l.meta.LastOrder
+	}
+	if l.version >= order.MarksDueFrom && l.lineage.Raised < order.MarksDueFrom {
+		l.dateUnmarked()
 	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
 	for i := range command.Ops {

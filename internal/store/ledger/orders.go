@@ -52,6 +52,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	if l.version >= 4 && fresh.State <= order.Queued {
 		fresh.DueAt = l.dueAt(old, fresh)
 	}
+	l.markDue(old, fresh)
 	if l.version >= SecondedFrom {
 		fresh.LoneFrom = l.loneFrom(fresh)
 	}

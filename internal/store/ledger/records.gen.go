@@ -2045,8 +2045,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 21
-	o = append(o, 0xdc, 0x0, 0x15)
+	// array header, size 22
+	o = append(o, 0xdc, 0x0, 0x16)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -2142,6 +2142,14 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt(o, z.ShrunkDays[za0006].Count)
 	}
 	o = msgp.AppendUint64(o, z.LiftedIn)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lifts)))
+	for za0007 := range z.Lifts {
+		o, err = z.Lifts[za0007].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifts", za0007)
+			return
+		}
+	}
 	return
 }
 
@@ -2444,6 +2452,27 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0009 uint32
+		zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifts")
+			return
+		}
+		if cap(z.Lifts) >= int(zb0009) {
+			z.Lifts = (z.Lifts)[:zb0009]
+		} else {
+			z.Lifts = make([]wire.Lift, zb0009)
+		}
+		for za0007 := range z.Lifts {
+			bts, err = z.Lifts[za0007].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifts", za0007)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2482,7 +2511,10 @@ func (z *meta) Msgsize() (s int) {
 	for za0006 := range z.ShrunkDays {
 		s += 1 + z.ShrunkDays[za0006].Dawn.Msgsize() + msgp.BoolSize + msgp.IntSize
 	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0007 := range z.Lifts {
+		s += z.Lifts[za0007].Msgsize()
+	}
 	return
 }
 

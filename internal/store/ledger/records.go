@@ -58,6 +58,8 @@ type meta struct {
 	ShrunkDays []ShrunkDay
 	// LiftedIn is the entry of the last request to lift a suspension, from version 8.
 	LiftedIn uint64
+	// Lifts are the last that were made, from version 9, so that a repeat is told from a request that another has overtaken.
+	Lifts []wire.Lift
 }
 
 // ShrunkDay counts the orders, or the carriers, that ended on one day and are shrunk.

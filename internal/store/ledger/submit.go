@@ -30,6 +30,7 @@ func (l *Ledger) submit(s Submission) wire.Result {
 		s.Spec.NoRearm = false
 	}
 	l.lookUpFor(spec)
+	l.meetLifts(spec.Key)
 	result := l.saveApart(l.catchUp(l.Order(spec.Key)), s)
 	l.noteOldTerms()
 	spent := result.Status == wire.TooLate && l.version >= 6 && hadItsOnlyTry(l.Order(spec.Key))

@@ -13,17 +13,25 @@ import (
 
 const maxSuspensions = 64
 
+// liftsKept is how many lifts are remembered.
+const liftsKept = 64
+
 // Why a suspension is not set or lifted.
 var (
 	ErrNoSuspension       = errors.New("there is no suspension of that name")
 	errSuspensionExists   = errors.New("a suspension of that name covers other orders, or is being lifted")
-	errSuspensionReplaced = errors.New("that suspension was set after this request was made, and stays")
+	errSuspensionReplaced = errors.New("the request names another setting of that suspension, so this one stays: list it, and lift it again")
 	errBeingCancelled     = errors.New("that suspension has been lifted already, and its orders are being cancelled")
+	errWasReleased        = errors.New("another request has lifted that suspension meanwhile and released its orders, so this one cancelled nothing")
+	errWasCancelled       = errors.New("another request has lifted that suspension meanwhile and cancelled its orders, so this one released nothing")
+	errLongLifted         = errors.New("that suspension has gone, so this request cancelled nothing, and whether an earlier one did is not known")
 	errManySuspensions    = errors.New("the shard has as many suspensions as it may")
 	// ErrLiftedSince is for a request whose position is not the shard's.
 	ErrLiftedSince = errors.New("a suspension has been lifted since the position of this request")
 	// ErrSuspensionTooEarly is for a leader, which proposes none before their version.
 	ErrSuspensionTooEarly = errors.New("suspensions need version 8, which `kestrel upgrade` raises the cluster to")
+	// ErrCancelTooEarly is likewise for a lift that cancels.
+	ErrCancelTooEarly = errors.New("a lift that cancels needs version 9, which `kestrel upgrade` raises the cluster to")
 )
 
 // Suspensions returns those in force, oldest first. Any goroutine may read the list, which is never changed.
@@ -72,10 +80,10 @@ func (l *Ledger) suspend(asked *order.Suspension) error {
 	}
 	s := *asked
 	s.Set, s.SetIn, s.LiftedBy, s.At = order.Change{By: l.by, At: l.now}, l.meta.Applied, "", nil
-	s.Since = s.SetIn
+	s.Since, s.LiftedIn, s.UnmarkedFrom = s.SetIn, 0, 0
 	for _, other := range l.meta.Suspensions {
 		if other.ChainID == s.ChainID {
-			s.Since = other.Since
+			s.Since, s.UnmarkedFrom = other.Since, other.UnmarkedFrom
 		}
 	}
 	l.putSuspension(len(l.meta.Suspensions), &s)
@@ -91,8 +99,18 @@ func (l *Ledger) lift(lift *wire.Lift) error {
 		l.meta.LiftedIn = l.meta.Applied
 		l.sumAlso("", l.meta.LiftedIn)
 	}
-	at := l.findSuspension(lift.Name)
-	if at < 0 {
+	at, marks := l.findSuspension(lift.Name), l.version >= order.MarksDueFrom
+	earlier := slices.IndexFunc(l.meta.Lifts, func(made wire.Lift) bool { return made.Name == lift.Name && made.SetIn == lift.SetIn })
+	switch {
+	case earlier >= 0 && l.meta.Lifts[earlier].Cancel == lift.Cancel:
+		return nil
+	case earlier >= 0 && lift.Cancel:
+		return errWasReleased
+	case earlier >= 0:
+		return errWasCancelled
+	case at < 0 && marks && lift.Cancel && lift.SetIn != 0:
+		return errLongLifted
+	case at < 0:
 		return ErrNoSuspension
 	}
 	switch s := *l.meta.Suspensions[at]; {
@@ -103,9 +121,15 @@ func (l *Ledger) lift(lift *wire.Lift) error {
 	case s.LiftedBy != "":
 	case lift.Cancel:
 		s.LiftedBy, s.Next, s.Last = cmp.Or(l.by, "an operator"), 1, l.meta.LastOrder
+		if marks {
+			s.LiftedIn = l.meta.Applied
+		}
 		l.putSuspension(at, &s)
 	default:
 		l.putSuspension(at)
+	}
+	if lifts := l.meta.Lifts; marks {
+		l.meta.Lifts = slices.Concat(lifts[max(len(lifts)+1-liftsKept, 0):], []wire.Lift{*lift})
 	}
 	return nil
 }
@@ -121,18 +145,88 @@ func (l *Ledger) keepLifting() {
 		return
 	}
 	s, left := *l.meta.Suspensions[at], sweptPerApply
-	why := &order.Failure{Reason: order.Cancelled, Detail: "it would have gone during the suspension " + s.Name}
 	l.by = s.LiftedBy
-	done := l.sweepUnsigned(&s.Next, s.Last, &left, func(o *order.Order) {
-		if s.HasStopped(o) {
-			l.legally(func() { l.cancelFor(o.Spec.Key, why) })
-		}
-	})
-	if done {
+	if l.sweepUnsigned(&s.Next, s.Last, &left, func(o *order.Order) { l.legally(func() { l.cancelIfStopped(&s, o) }) }) {
 		l.putSuspension(at)
 	} else {
 		l.putSuspension(at, &s)
 	}
+}
+
+func (l *Ledger) cancelIfStopped(s *order.Suspension, o *order.Order) {
+	switch {
+	case l.version < order.MarksDueFrom && cancels8(s, o):
+		l.cancelFor(o.Spec.Key, &order.Failure{Reason: order.Cancelled, Detail: "it would have gone during the suspension " + s.Name})
+	case l.version >= order.MarksDueFrom && s.Cancels(o, l.now):
+		l.cancelFor(o.Spec.Key, &order.Failure{Reason: order.Cancelled, Detail: "it was due during the suspension " + s.Name})
+	}
+}
+
+// cancels8 is Suspension.Cancels for an entry of version 8, which spared an order that had only failed.
+func cancels8(s *order.Suspension, o *order.Order) bool {
+	return s.Covers(o.Spec) && (s.Passed(o) || o.State == order.Queued && !s.Failed(o)) && !order.IsRunKey(o.Spec.Key)
+}
+
+// meetLifts lets the lifts that have yet to reach a key's order take it now, before a revision can move it out of their reach.
+func (l *Ledger) meetLifts(key string) {
+	by := l.by
+	for _, s := range l.meta.Suspensions {
+		if s.LiftedIn == 0 {
+			continue
+		}
+		if o := l.Order(key); o != nil && s.Next <= o.ID && o.ID <= s.Last {
+			l.by = s.LiftedBy
+			l.cancelIfStopped(s, o)
+		}
+	}
+	l.by = by
+}
+
+// markDue edits an order's new version, so that it remembers having been due under a suspension. old may be nil.
+func (l *Ledger) markDue(old, fresh *order.Order) {
+	if len(l.meta.Suspensions) == 0 || l.version < order.MarksDueFrom || fresh.State > order.Queued {
+		return
+	}
+	var dueIn uint64
+	if old != nil && old.State <= order.Queued {
+		if s := l.SuspensionOf(old.Spec); s != nil {
+			dueIn = s.DueIn(old, l.now)
+		}
+	}
+	r := *cmp.Or(fresh.Rehearsal, &order.Rehearsal{})
+	switch s := l.SuspensionOf(fresh.Spec); {
+	case s == nil:
+	case dueIn != 0:
+		dueIn = max(dueIn, s.Since) // A revision may have changed its chain.
+	case r.DueIn < s.Since && fresh.IsDue(l.now):
+		dueIn = l.meta.Applied
+	}
+	if dueIn != 0 && dueIn != r.DueIn {
+		r.DueIn, fresh.Rehearsal = dueIn, &r
+		l.sumAlso("", dueIn)
+	}
+}
+
+// dateUnmarked begins version 9. Under the suspensions that stand, only an order's story may show that it has been due.
+func (l *Ledger) dateUnmarked() {
+	all := l.meta.Suspensions
+	for at, s := range all {
+		dated := *s
+		dated.UnmarkedFrom = all[slices.IndexFunc(all, func(first *order.Suspension) bool { return first.ChainID == s.ChainID })].Set.At
+		l.putSuspension(at, &dated)
+	}
+}
+
+// Unreported returns those of some ended orders that no report of a suspension can need.
+func (l *Ledger) Unreported(orders []Archived) []Archived {
+	if len(l.meta.Suspensions) == 0 {
+		return orders
+	}
+	return slices.DeleteFunc(slices.Clone(orders), func(archived Archived) bool {
+		o := l.order(archived.Order)
+		// The chain's next suspension may cover it, and takes over its pass.
+		return o != nil && !o.HasSlot() && slices.ContainsFunc(l.meta.Suspensions, func(s *order.Suspension) bool { return s.ChainID == o.Spec.ChainID && s.Passed(o) })
+	})
 }
 
 // rehearse records the first pass of each suspended order's check, and its first failure. Neither changes what may become of the order.
@@ -161,7 +255,7 @@ func (l *Ledger) IsNews(o *order.Order, passed bool) bool {
 
 // keptRehearsal returns what a revision keeps of an order's. The other keeper may have made the key's trade on its earlier terms.
 func keptRehearsal(old *order.Order) *order.Rehearsal {
-	if old.Rehearsal == nil || old.Rehearsal.PassedIn == 0 {
+	if old.Rehearsal == nil || old.Rehearsal.PassedIn == 0 && old.Rehearsal.DueIn == 0 {
 		return nil
 	}
 	kept := *old.Rehearsal

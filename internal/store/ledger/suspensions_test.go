@@ -71,17 +71,18 @@ func TestWhatIsSignedFinishesUnderASuspensionAndSoDoTopUps(t *testing.T) {
 	})
 }
 
-func TestLiftingCancelsJustTheOrdersThatWouldHaveGone(t *testing.T) {
+func TestLiftingCancelsJustTheOrdersThatHaveBeenDue(t *testing.T) {
 	runWatched(t, func(r *guardRig) {
 		earlier := r.suspend(order.Suspension{Name: "earlier"})
 		r.accept(spec("passed before"))
 		r.rehearsed("passed before", true)
 		r.operate(ledger.Op{Lift: earlier}, "")
+		r.accept(spec("passed before", revisedOnce, stopAtFive))
 
 		lift := r.suspend(order.Suspension{Name: "all"})
 		r.accept(spec("passed"), spec("unjudged"), spec("failed"), spec("failed first"), spec("revised"), spec("resting", stopAtFive))
 		r.answer(owes(1, 0, ""))
-		for _, key := range []string{"passed before", "failed", "failed first"} {
+		for _, key := range []string{"failed", "failed first"} {
 			r.rehearsed(key, false)
 		}
 		for _, key := range []string{"passed", "failed first", "revised", runKey(1, 1)} {
@@ -96,13 +97,12 @@ func TestLiftingCancelsJustTheOrdersThatWouldHaveGone(t *testing.T) {
 
 		lift.Cancel = true
 		r.operate(ledger.Op{Lift: lift}, "")
-		for _, key := range []string{"passed", "unjudged", "failed first", "revised"} {
+		for _, key := range []string{"passed", "unjudged", "failed", "failed first", "revised"} {
 			r.expect(key, order.Failed, order.Cancelled)
 		}
 		r.expect("resting", order.Waiting, "")
-		for _, key := range []string{"passed before", "failed", runKey(1, 1)} {
-			r.trade(key)
-		}
+		r.expect("passed before", order.Waiting, "")
+		r.trade(runKey(1, 1))
 	})
 }
 
@@ -133,7 +133,7 @@ func TestASuspensionHoldsUntilItsLastOrderIsCancelled(t *testing.T) {
 		if last := fmt.Sprint(count - 1); r.try(laneA, noGuard, last) == nil || r.Order(last).Ended() || !r.HasWork(r.now) {
 			r.Fatalf("the last order is %s", r.Order(last).State)
 		}
-		if r.operate(ledger.Op{Lift: lift}, "being cancelled"); r.Counts()[order.Failed] != count || len(r.Suspensions()) != 0 {
+		if r.operate(ledger.Op{Lift: lift}, "released nothing"); r.Counts()[order.Failed] != count || len(r.Suspensions()) != 0 {
 			r.Fatalf("the counts are %v", r.Counts())
 		}
 	})
@@ -146,9 +146,12 @@ func TestADelayedLiftLeavesALaterSuspensionOfItsName(t *testing.T) {
 		r.suspend(order.Suspension{Name: "all"})
 		r.operate(ledger.Op{Suspend: &order.Suspension{Name: "all", ChainID: 2}}, "other orders")
 		r.operate(ledger.Op{Lift: lift}, "")
-		r.operate(ledger.Op{Lift: lift}, "no suspension")
+		r.operate(ledger.Op{Lift: lift}, "")
 		r.suspend(order.Suspension{Name: "all"})
-		r.operate(ledger.Op{Lift: lift}, "stays")
+		r.operate(ledger.Op{Lift: &wire.Lift{Name: "all"}}, "stays")
+		if r.operate(ledger.Op{Lift: lift}, ""); len(r.Suspensions()) != 1 {
+			r.Error("the later one is lifted")
+		}
 	})
 }
 

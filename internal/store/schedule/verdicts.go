@@ -316,6 +316,9 @@ func (t *Ticket) passed(ln *Lane) {
 func (s *Scheduler) heard(ln *Lane, findings []wire.Verdict) {
 	var r rulings
 	for i := range findings {
+		if s.rehearsed(ln.chain, &findings[i]) {
+			continue
+		}
 		ln.chain.functions.noteFinding(ln.state.ID.Signer, &findings[i])
 		if t := s.tickets[findings[i].Order]; t != nil {
 			t.finding, t.findingFrom = &findings[i], ln

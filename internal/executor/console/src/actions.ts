@@ -81,23 +81,30 @@ export function covered({ contract, selector, prefix }: Suspension): Child[] {
 
 /** The counts visit every unsigned order, so they are read once, and only when someone asks. */
 async function askLift(name: string, admin: boolean): Promise<Question> {
-  const named = (await read<SuspensionList>("suspensions")).suspensions.filter((s) => s.name === name);
+  const { suspensions, silentShards = [] } = await read<SuspensionList>("suspensions");
+  const named = suspensions.filter((s) => s.name === name);
   const [first] = named;
-  if (!first) throw new Error(`There is no suspension named ${name} any more.`);
+  const silent = silentShards.length > 0 && `Shard ${silentShards.join(" and ")} did not answer.`;
+  if (!first) throw new Error(silent || `There is no suspension named ${name} any more.`);
   const counts = named.map((s) => {
-    const { covered: all = 0, wouldHaveGone = 0, passed = 0, runs = 0, failing = 0 } = s.stopped ?? {};
-    const verdicts = `${count(passed)} passed a check, and ${count(wouldHaveGone - passed)} are due with no verdict`;
+    const { covered: all = 0, due = 0, passed = 0, runs = 0, failing = 0, dependents = 0 } = s.stopped ?? {};
+    const verdicts = `${count(passed)} passed a check, ${count(failing)} only failed theirs, and ${count(due - passed - failing)} have no verdict`;
     const rows = facts([
       ["Covers", h("div", {}, ...covered(s), ` on chain ${s.chainId}`)],
-      ["Would have gone", h("span", {}, h("strong", {}, count(wouldHaveGone)), wouldHaveGone > 0 && `: ${verdicts}`)],
+      ["Have been due", h("span", {}, h("strong", {}, count(due)), due > 0 && `: ${verdicts}`)],
       ["Watches' runs", runs > 0 && `${count(runs)} of those. No lift cancels them: each goes if it is still owed.`],
-      ["Only failed", count(failing)],
+      ["After those", dependents > 0 && `${count(dependents)} more, which fail if those are cancelled`],
       ["Unsigned in all", count(all)],
     ]);
     return h("dl", { class: "facts" }, ...rows);
   });
   const when = `Counted at ${clock(new Date())} UTC, and more may fall due. `;
-  const body = [...counts, h("p", { class: "muted" }, when, code(`kestrel suspend report ${name}`), " lists them.")];
+  const body = [
+    ...counts,
+    silent &&
+      h("p", { class: "bad" }, `${silent} Its orders are not counted, and it must be lifted again once it is back.`),
+    h("p", { class: "muted" }, when, code(`kestrel suspend report ${name}`), " lists them."),
+  ];
   if (!admin) return { title: `The suspension ${name}`, body };
   // Shards may differ on what the name covers.
   const setIn = first.setIn.map((_, shard) => Math.max(...named.map((s) => s.setIn[shard] ?? 0)));
@@ -106,8 +113,11 @@ async function askLift(name: string, admin: boolean): Promise<Question> {
     title: `Lift ${name}`,
     body: [
       ...body,
-      choice(option("release"), "Release those that would have gone. Each is checked again, and signed."),
-      choice(option("cancel"), "Cancel them for good, since another keeper may have made their trades."),
+      choice(option("release"), "Release those that have been due. Each is checked again, and signed."),
+      choice(
+        option("cancel"),
+        "Cancel them for good, whatever their checks said, since another keeper may have made their trades.",
+      ),
     ],
     confirm: (field) => change("POST", "suspensions/lift", { name, setIn, orders: field("orders") }),
   };

@@ -67,7 +67,7 @@ test("a suspension is set, counted and lifted, and its prefix stays text", async
   await until("their passes", async () => (await kestrel.suspensions())[0]?.stopped?.passed === keys.length);
   await sees(page, "#queues", "8 suspended");
   await press(page, "Lift held");
-  await sees(page, "#ask", "Would have gone8: 8 passed a check");
+  await sees(page, "#ask", "Have been due8: 8 passed a check");
   assert.equal(await page.locator("#ask img, #suspensions img").count(), 0);
   await page.locator("#confirm").click(); // Neither choice is a default.
   await page.getByLabel("Cancel them").check();
@@ -83,7 +83,7 @@ test("any other token sees the counts, and no button that changes anything", asy
   const [all] = await kestrel.suspend({ name: "all", chainId: 9003 });
   const page = await open(t, token);
   await press(page, "Count all");
-  await sees(page, "#ask", "Would have gone0");
+  await sees(page, "#ask", "Have been due0");
   assert.deepEqual(await page.locator("[data-action], #confirm:visible").allInnerTexts(), ["Count…"]);
   await kestrel.lift(all ?? assert.fail(), "release");
 });
