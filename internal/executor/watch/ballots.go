@@ -106,7 +106,7 @@ func (x *watched) resolve(current bool, now time.Duration) {
 		if c != urgent && open[urgent] == manners[urgent].most { // They share the endpoints' gas with it, and with the checks.
 			most = 1
 		}
-		for ; open[c] < most && now >= x.ballotsFrom && len(w.unsent) < maxUnsent; open[c]++ {
+		for ; open[c] < most && now >= x.ballotsFrom && x.unsent() < maxUnsent; open[c]++ {
 			wants := x.wants.take(c, x.batch.size(maxBatch, now), at.Number, w.view.Head.Number)
 			if len(wants) == 0 {
 				break

@@ -29,7 +29,7 @@ const (
 	progressPeriod = 250 * time.Millisecond
 	// troubleAfter is how long work must get nowhere before that is shown.
 	troubleAfter = 3 * time.Second
-	// maxUnsent is how many reports may wait for the leader before no more subjects are resolved.
+	// maxUnsent is how many of a watch's reports may wait for the leader before no more of its subjects are resolved.
 	maxUnsent = 2 * wire.MaxUntaken
 )
 
@@ -94,6 +94,8 @@ type Watcher struct {
 
 	unsent      []*wire.Resolved
 	sent, taken uint64
+	// progressTurn is the place of the watch that last had its turn to report its progress.
+	progressTurn int
 }
 
 // watched is the work on one generation of a watch.
@@ -183,17 +185,36 @@ func (w *Watcher) Step(view View, now time.Duration) (asks []*Ask, reports []*wi
 			x.readLogs(now)
 		}
 		x.resolve(current, now)
-		if now >= x.progressAt+progressPeriod {
-			x.reportProgress(now)
-		}
 	}
+	reports = w.send(nil)
+	// Watches take turns with their progress, and one such report waits at most, so however many they are, no answer waits behind more.
+	for i := 0; i < len(w.watches) && !slices.ContainsFunc(w.unsent, func(r *wire.Resolved) bool { return len(r.Answers) == 0 }); i++ {
+		w.progressTurn = (w.progressTurn + 1) % len(w.watches)
+		w.watches[w.progressTurn].reportProgress(now)
+		reports = w.send(reports)
+	}
+	asks, w.asks = w.asks, nil
+	return asks, reports
+}
+
+// send appends the reports that the leader has room for.
+func (w *Watcher) send(reports []*wire.Resolved) []*wire.Resolved {
 	for len(w.unsent) > 0 && w.sent < w.taken+wire.MaxUntaken {
 		w.sent++
 		w.unsent[0].Number = w.sent
 		reports, w.unsent = append(reports, w.unsent[0]), w.unsent[1:]
 	}
-	asks, w.asks = w.asks, nil
-	return asks, reports
+	return reports
+}
+
+// unsent counts the watch's reports that wait for the leader.
+func (x *watched) unsent() (count int) {
+	for _, r := range x.watcher.unsent {
+		if r.Watch == x.Name {
+			count++
+		}
+	}
+	return count
 }
 
 // Take enters the result of a call. Each must have one, within its Timeout.
@@ -238,7 +259,7 @@ func (x *watched) report(at sight, answers []wire.Answer) {
 }
 
 func (x *watched) reportProgress(now time.Duration) {
-	if len(x.watcher.unsent) >= maxUnsent {
+	if now < x.progressAt+progressPeriod {
 		return
 	}
 	quorum := x.watcher.view.Quorum
