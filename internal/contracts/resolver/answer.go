@@ -41,7 +41,7 @@ func (r Reply) Answer() (Answer, error) {
 	d := decoder{data: r.Data}
 	top := d.tuple(3)
 	owed, version := top.flag("owed"), top.word("version")
-	spec, intent := top.order()
+	spec, intent := top.order(owed)
 	if d.end != len(d.data) {
 		d.refuse("the answer", "has bytes after its end")
 	}
@@ -54,24 +54,25 @@ func (r Reply) Answer() (Answer, error) {
 	return Answer{spec, version, intent}, nil
 }
 
-func (t *tuple) order() (_ *order.Spec, intent uint256.Int) {
+// order reads one that is not owed for its layout alone, since its resolver may have left it half filled.
+func (t *tuple) order(owed bool) (_ *order.Spec, intent uint256.Int) {
 	in, s := t.tuple("order", 12), &order.Spec{}
 	s.Call = order.Call{To: in.address("order.to"), Data: in.bytes("order.data"), Value: in.word("order.value")}
 	s.GasLimit, s.MaxFee = in.number("order.gasLimit", math.MaxUint64), in.word("order.maxFee")
 	s.Priority = order.Priority(in.number("order.priority", order.Priorities-1))
 	if trigger := in.condition("order.trigger"); trigger.Op != 0 {
 		s.Trigger = &trigger
-	} else if trigger.Probe.To != [20]byte{} || trigger.Probe.Data != nil {
+	} else if owed && (trigger.Probe.To != [20]byte{} || trigger.Probe.Data != nil) {
 		in.refuse("order.trigger", "has a call and no op") // Without its trigger, the order would go at once.
 	}
 	for list := in.list("order.preconditions"); list.more(); {
 		c := list.condition("order.preconditions")
-		if c.Op == 0 {
+		if owed && c.Op == 0 {
 			in.refuse("order.preconditions", "has one with no op")
 		}
 		s.Preconditions = append(s.Preconditions, c)
 	}
-	s.NotBefore, s.ExpiresAt, s.Append = in.time("order.notBefore"), in.time("order.expiresAt"), in.feed("order.append")
+	s.NotBefore, s.ExpiresAt, s.Append = in.time("order.notBefore", owed), in.time("order.expiresAt", owed), in.feed("order.append")
 	return s, in.word("order.intent")
 }
 
@@ -93,6 +94,10 @@ func (t *tuple) feed(name string) *order.Feed {
 	return nil
 }
 
-func (t *tuple) time(name string) order.Time {
+func (t *tuple) time(name string, owed bool) order.Time {
+	if !owed {
+		t.number(name, math.MaxUint64)
+		return 0
+	}
 	return order.TimeOf(time.Unix(int64(t.number(name, lastSecond)), 0))
 }

@@ -204,6 +204,15 @@ func TestNonsenseIsRefusedWithItsCause(t *testing.T) {
 	}
 }
 
+// Bug 868.
+func TestTheOrderOfAnAnswerThatOwesNothingMayBeHalfFilled(t *testing.T) {
+	half := encoded(func(o *stops.Order) { o.Trigger.Op, o.Preconditions[1].Op, o.ExpiresAt = 0, 0, 1<<63 })
+	half.Data = string(make([]byte, 32)) + half.Data[32:]
+	if answer, err := half.Answer(); err != nil || answer.Spec != nil {
+		t.Errorf("got %+v, %v", answer, err)
+	}
+}
+
 // Whatever is accepted is exactly what a compiler would have written.
 func FuzzAnswer(f *testing.F) {
 	whole := []byte(encoded(func(*stops.Order) {}).Data)
