@@ -158,7 +158,7 @@ type WatchView struct {
 	Dropped  uint64
 	// Runs counts those that are open and unmined.
 	Runs int
-	// Bad is some subject that is Invalid or Unresolved, or nil.
+	// Bad is some subject that is Invalid, Unresolved or Traded, or nil.
 	Bad *SubjectView
 }
 
@@ -187,6 +187,6 @@ const ForAnswer Obstacle = "answer"
 const (
 	// WatchBehind means that a watch's logs or answers cannot be had.
 	WatchBehind WarningKind = "watch_behind"
-	// WatchUnarmed means that some of a watch's subjects are Invalid, Unresolved or Crowded.
+	// WatchUnarmed means that some of a watch's subjects are Invalid, Unresolved, Crowded or Traded.
 	WatchUnarmed WarningKind = "watch_unarmed"
 )

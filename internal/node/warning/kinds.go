@@ -215,7 +215,7 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Advice: "See that two endpoints serve eth_getLogs from the watch's first block, and that its resolver has code.",
 	},
 	wire.WatchUnarmed: {
-		Why:    "Some of a watch's subjects have no run: the resolver fails on them, their orders are refused, or there is no room.",
+		Why:    "Some of a watch's subjects have no run: the resolver fails on them, their orders are refused, there is no room, or they are owed a version that has traded.",
 		Advice: "`kestrel watch show NAME` gives each one's cause. Mend the resolver or the allow list, or raise the watch's max_runs.",
 	},
 	wire.ShardFull: {

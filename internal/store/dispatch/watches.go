@@ -52,6 +52,8 @@ type watchState struct {
 	generation uint64
 	chain      *chainState
 	agenda
+	round
+	unarmed
 	// heard has the newest answers. Each time that they have all grown too old to count, heardBefore is dropped for it.
 	heard, heardBefore map[order.Subject]heard
 	heardSince         time.Duration
@@ -97,7 +99,7 @@ func (l *Leader) trackWatches() {
 		}
 		if w == nil || w.Watch != saved || w.generation != saved.Generation {
 			w = &watchState{
-				Watch: saved, generation: saved.Generation, chain: c, agenda: newAgenda(l.now.Monotonic),
+				Watch: saved, generation: saved.Generation, chain: c, agenda: newAgenda(), round: newRound(saved, l.now.Wall), unarmed: newUnarmed(c.state.Cursor.Number),
 				heard: map[order.Subject]heard{}, applying: map[order.Subject]int{}, readTo: max(saved.Next, 1) - 1, movedAt: l.now.Monotonic,
 			}
 			c.watchLink.hasNews = true
@@ -117,12 +119,9 @@ func (l *Leader) link(c *chainState) *watchLink {
 	}
 	c.watchLink = watchLink{epoch: c.state.Epoch, holder: c.holder, began: max(l.now.Monotonic, c.watchLink.began+1), hasNews: true}
 	for _, w := range l.watches {
-		if w.chain != c {
-			continue
-		}
-		w.next = 0                    // The ledger may yet drop the reports that it rests on.
-		for s := range w.Unresolved { // The last follower may have been asking again, since its endpoints differed.
-			w.ask(wire.Due{Subject: s})
+		if w.chain == c {
+			w.next = 0     // The ledger may yet drop the reports that it rests on.
+			w.reconsider() // The last follower may have had another file, or been asking again since its endpoints differed.
 		}
 	}
 	return &c.watchLink
@@ -214,9 +213,9 @@ func (l *Leader) hearAnswer(w *watchState, a *wire.Answer, report *wire.Resolved
 	plan := l.ledger.Plan(w.Watch, report.At, a, l.now.Wall)
 	if plan.Action != subject.None && l.room(a.Spec, ledger.WatchToken(w.name())) != 0 {
 		a.NoRoom = true
-		w.retryForRoom(a.Subject, l.now.Wall)
 		plan = l.ledger.Plan(w.Watch, report.At, a, l.now.Wall)
 	}
+	w.noteExpiry(a, report.At.Number, l.now.Wall)
 	// The ledger does not yet show what an answer that is on its way will do.
 	return plan.Changes(w.Subject(a.Subject)) || w.applying[a.Subject] > 0
 }

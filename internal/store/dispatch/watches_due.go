@@ -22,12 +22,8 @@ const (
 	duePerMessage = 2048
 	// A walk through all subjects pauses while walkWindow are unanswered, and a tick looks at walkSteps at most.
 	walkWindow, walkSteps = 2000, 8192
-	// roundBatch is how many subjects the slow round saves up, so that they share their calls.
-	roundBatch = 200
 	// restsPeriod is how often the blocks that answers rest on are looked at while the chain stands still.
 	restsPeriod = time.Second
-	// roomRetry is when a subject that found the shard full is resolved again.
-	roomRetry = 5 * time.Second
 	// An unresolved subject is asked about again after firstUnknownRetry, and at each unknownRetryGrowth times that age, until the slow round is as quick.
 	firstUnknownRetry, unknownRetryGrowth = 2 * time.Second, 4
 )
@@ -45,11 +41,6 @@ type agenda struct {
 	restsAt     time.Duration
 	// pauses has when subjects that are not armed are asked about, and renewals the same for those whose runs would expire.
 	pauses, renewals *btree.BTreeG[pause]
-	// walked is the last subject that the walk has reached. The first walk finds what an earlier leader knew, and the rest are the slow round.
-	walked     order.Subject
-	isFirst    bool
-	credit     float64
-	creditedAt time.Duration
 }
 
 type asking struct {
@@ -70,13 +61,13 @@ type pause struct {
 	subject order.Subject
 }
 
-func newAgenda(now time.Duration) agenda {
+func newAgenda() agenda {
 	before := func(a, b pause) bool {
 		return cmp.Or(cmp.Compare(a.until, b.until), cmp.Compare(a.subject, b.subject)) < 0
 	}
 	return agenda{
 		asked: map[order.Subject]*asking{}, restsOn: map[order.BlockRef]*rest{},
-		pauses: ledger.NewTree(before), renewals: ledger.NewTree(before), isFirst: true, creditedAt: now,
+		pauses: ledger.NewTree(before), renewals: ledger.NewTree(before),
 	}
 }
 
@@ -181,13 +172,6 @@ func (w *watchState) reviewRests(world subject.World, now time.Duration) {
 	})
 }
 
-// retryForRoom spares a few subjects the wait for the slow round, since a full queue soon has room again.
-func (w *watchState) retryForRoom(s order.Subject, now order.Time) {
-	if w.pauses.Len() < walkWindow {
-		w.pauses.Set(pause{now.Add(roomRetry), s})
-	}
-}
-
 // retryUnknown covers a revert that passes with no log, and a block from before the resolver was deployed.
 func (w *watchState) retryUnknown(s order.Subject, record *subject.Record, now order.Time) {
 	for age := firstUnknownRetry; record.State == order.Unresolved && age < w.Watch.Watch.Round; age *= unknownRetryGrowth {
@@ -208,30 +192,6 @@ func (w *watchState) endPauses(now order.Time) {
 	}
 }
 
-// walk goes on through the subjects. The slow round is spread over the watch's Round.
-func (w *watchState) walk(world subject.World, now time.Duration, wall order.Time) {
-	all := float64(w.Subjects())
-	w.credit, w.creditedAt = min(w.credit+all*float64(now-w.creditedAt)/float64(w.Watch.Watch.Round), all), now
-	if !w.isFirst && w.credit < min(all, roundBatch) {
-		return
-	}
-	steps := 0
-	for s, record := range w.After(w.walked) {
-		if steps++; steps > walkSteps || len(w.asked) >= walkWindow || !w.isFirst && w.credit < 1 {
-			return
-		}
-		if w.walked = s; w.isFirst {
-			w.remember(s, record, world, wall)
-		} else {
-			w.credit--
-		}
-		if !w.isFirst || !record.IsAtRest(w.generation, world) {
-			w.ask(wire.Due{Subject: s})
-		}
-	}
-	w.walked, w.isFirst = "", false
-}
-
 func (l *Leader) reviewWatches() {
 	now := l.now.Monotonic
 	for _, w := range l.watches {
@@ -243,7 +203,8 @@ func (l *Leader) reviewWatches() {
 		w.reviewRests(world, now)
 		w.endPauses(l.now.Wall)
 		w.renew(world, l.now.Wall)
-		w.walk(world, now, l.now.Wall)
+		l.reviewUnarmed(w)
+		w.walk(world, l.now.Wall)
 	}
 	l.warnOfWatches()
 }
@@ -251,7 +212,7 @@ func (l *Leader) reviewWatches() {
 // movesRun reports whether a change may be one of a run that calls for an answer. It reads nothing of the ledger.
 func movesRun(change ledger.Change) bool {
 	old, o := change.Old, change.New
-	return old != nil && order.IsRunKey(o.Spec.Key) && (old.State != o.State || old.HasOpenTry() != o.HasOpenTry())
+	return old != nil && order.IsRunKey(o.Spec.Key) && (old.State != o.State || old.HasOpenTry() != o.HasOpenTry() || old.Hold != o.Hold)
 }
 
 // runMoved asks for the answer that a run needs once it has fired, and that its subject needs once a try has been mined, undone or ended.
@@ -264,6 +225,8 @@ func (l *Leader) runMoved(change ledger.Change) {
 	case o.State == order.Confirmed && w.Subject(s).HasLeft(o.ID) && w.Subject(s).State != order.Crowded: // An answer has shown its trade.
 	case o.Ended():
 		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: o.State == order.Failed})
+	case o.Hold == order.Unreplayed: // The answer is its replay.
+		w.ask(wire.Due{Subject: s})
 	case o.State == order.Included:
 		if mined := o.Inclusion.Block; w.lastHeard(s).at != mined { // Its own log may have come first.
 			w.ask(wire.Due{Subject: s, MinBlock: mined.Number, Traded: true})

@@ -93,8 +93,9 @@ func (l *Leader) warnOfWatches() {
 		if l.now.Monotonic-w.movedAt > watchPatience {
 			warn(w, wire.WatchBehind, "has read logs only up to block %d: %s", w.readTo, cmp.Or(w.trouble, "its follower reports nothing newer"))
 		}
-		if invalid, unresolved, crowded := w.Counts[order.Invalid], w.Counts[order.Unresolved], w.Counts[order.Crowded]; invalid+unresolved+crowded > 0 || w.Dropped > 0 {
-			warn(w, wire.WatchUnarmed, "has subjects that cannot trade: %d invalid, %d unresolved, %d crowded, %d dropped", invalid, unresolved, crowded, w.Dropped)
+		if n := &w.Counts; n[order.Invalid]+n[order.Unresolved]+n[order.Crowded]+n[order.Traded] > 0 || w.Dropped > 0 {
+			warn(w, wire.WatchUnarmed, "has subjects that cannot trade: %d invalid, %d unresolved, %d crowded, %d dropped, %d owed a version that has traded",
+				n[order.Invalid], n[order.Unresolved], n[order.Crowded], w.Dropped, n[order.Traded])
 		}
 	}
 	l.warnings.Set("watches", warnings...)

@@ -56,9 +56,12 @@ type Watch struct {
 	subjects btree.Map[order.Subject, *subject.Record]
 	// Counts has the number of its subjects in each state.
 	Counts [order.SubjectStates]int
-	// bad are those that are Invalid or Unresolved.
-	bad btree.Set[order.Subject]
+	// unkept has those in each of the unkeptStates.
+	unkept [order.SubjectStates]btree.Set[order.Subject]
 }
+
+// unkeptStates are those of subjects that are owed an order, or may be, and for which none is on its way.
+var unkeptStates = []order.SubjectState{order.Invalid, order.Unresolved, order.Traded, order.Crowded}
 
 // Subject returns a subject's record, or nil.
 func (w *Watch) Subject(s order.Subject) *subject.Record {
@@ -74,15 +77,24 @@ func (w *Watch) After(last order.Subject) iter.Seq2[order.Subject, *subject.Reco
 	return func(yield func(order.Subject, *subject.Record) bool) { w.subjects.Ascend(last+"\x00", yield) }
 }
 
-// FirstBad returns a subject that is Invalid or Unresolved, or "".
-func (w *Watch) FirstBad() order.Subject {
-	s, _ := w.bad.Min()
+// SubjectAt returns the subject with so many before it, or "".
+func (w *Watch) SubjectAt(place int) order.Subject {
+	s, _, _ := w.subjects.GetAt(place)
 	return s
 }
 
-// Unresolved visits the subjects in that state.
-func (w *Watch) Unresolved(yield func(order.Subject) bool) {
-	w.bad.Scan(func(s order.Subject) bool { return w.Subject(s).State != order.Unresolved || yield(s) })
+// FirstBad returns a subject that is Invalid, Unresolved or Traded, or "".
+func (w *Watch) FirstBad() order.Subject {
+	return cmp.Or(w.NextIn(order.Invalid, ""), w.NextIn(order.Unresolved, ""), w.NextIn(order.Traded, ""))
+}
+
+// NextIn returns the first subject after another that is in a state, or "". The state is Invalid, Unresolved, Traded or Crowded.
+func (w *Watch) NextIn(state order.SubjectState, last order.Subject) (next order.Subject) {
+	w.unkept[state].Ascend(last+"\x00", func(s order.Subject) bool {
+		next = s
+		return false
+	})
+	return next
 }
 
 func (ws *watches) named(name string) *Watch {
@@ -110,7 +122,7 @@ func (ws *watches) index(w *Watch, s order.Subject, record *subject.Record) {
 	if old := w.Subject(s); old != nil {
 		w.Counts[old.State]--
 		ws.subjects--
-		w.bad.Delete(s)
+		w.unkept[old.State].Delete(s)
 	}
 	if record == nil {
 		w.subjects.Delete(s)
@@ -119,8 +131,8 @@ func (ws *watches) index(w *Watch, s order.Subject, record *subject.Record) {
 	w.subjects.Set(s, record)
 	w.Counts[record.State]++
 	ws.subjects++
-	if record.State == order.Invalid || record.State == order.Unresolved {
-		w.bad.Insert(s)
+	if slices.Contains(unkeptStates, record.State) {
+		w.unkept[record.State].Insert(s)
 	}
 }
 

@@ -49,7 +49,7 @@ func (l *Ledger) RunsIn(slot *order.Order) (runs []*order.Order) {
 func (l *Ledger) runsAreOwed(slot *order.Order) bool {
 	unowed := slices.DeleteFunc(l.RunsIn(slot), l.isOwed)
 	for _, o := range unowed {
-		if l.IsDisowned(o) {
+		if l.disownedIn(o) != (order.BlockRef{}) {
 			l.legally(func() {
 				l.stop(l.order(o.ID), &order.Failure{Reason: order.Cancelled, Detail: "its call needed a fee bump, and its watch's resolver no longer owes it on those terms"})
 			})
@@ -58,11 +58,19 @@ func (l *Ledger) runsAreOwed(slot *order.Order) bool {
 	return len(unowed) == 0
 }
 
-// IsDisowned reports whether a run's resolver has answered otherwise than with its terms. One that has no answer has not.
-func (l *Ledger) IsDisowned(o *order.Order) bool {
+// disownedIn returns the block since which a run's resolver has answered otherwise than with its terms, or zero. One that has no answer has not.
+func (l *Ledger) disownedIn(o *order.Order) order.BlockRef {
 	name, s := l.RunOf(o)
-	w := l.Watch(name)
-	return w != nil && w.Subject(s) != nil && w.Subject(s).Disowns(o.ID)
+	if w := l.Watch(name); w != nil && w.Subject(s) != nil {
+		return w.Subject(s).DisownedIn(o.ID)
+	}
+	return order.BlockRef{}
+}
+
+// IsDisowned reports whether a block of the followed chain has disowned a run. One that a reorg took away may only have shown the run's own trade.
+func (l *Ledger) IsDisowned(o *order.Order) bool {
+	block, world := l.disownedIn(o), l.World(o.Spec.ChainID)
+	return block != order.BlockRef{} && block.Number <= world.Followed() && !world.Replaced(block)
 }
 
 // countLive follows an order into memory or out of it. Either version may be nil.
@@ -146,7 +154,8 @@ func (l *Ledger) Suppose(to *order.Watch, a *wire.Answer, now order.Time) (would
 		return would, false
 	}
 	last := l.Order(order.RunKey(to.Name, a.Subject, was.Runs))
-	return would, was.State == order.Traded || was.State == order.Closed && last != nil && succeeded(last)
+	isDone := was.State == order.Closed || was.RunOf(was.Version) != nil && was.Version != a.Version
+	return would, was.State == order.Traded || isDone && last != nil && succeeded(last)
 }
 
 // resolved takes a follower's answers, and moves the cursor with them.

@@ -64,9 +64,20 @@ func (r *Record) Arms(o *order.Order, generation uint64) bool {
 		})
 }
 
-// Disowns reports whether the resolver's last answer, not counting any that is unknown, differs from an open run's terms.
-func (r *Record) Disowns(id order.ID) bool {
-	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == id && run.Disowned != order.BlockRef{} })
+// DisownedIn returns an open run's Disowned, or zero.
+func (r *Record) DisownedIn(id order.ID) order.BlockRef {
+	if run := r.run(id); run != nil {
+		return run.Disowned
+	}
+	return order.BlockRef{}
+}
+
+// run returns the open run that is an order, or nil.
+func (r *Record) run(id order.ID) *Run {
+	if i := slices.IndexFunc(r.Open, func(run Run) bool { return run.ID == id }); i >= 0 {
+		return &r.Open[i]
+	}
+	return nil
 }
 
 // isOwedBy reports whether an answer owes the run as it is.
@@ -98,9 +109,7 @@ func (r *Record) HasOverstayed(world World) bool {
 }
 
 // Lists reports whether an order is one of the open runs.
-func (r *Record) Lists(id order.ID) bool {
-	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.ID == id })
-}
+func (r *Record) Lists(id order.ID) bool { return r.run(id) != nil }
 
 // HasLeft reports whether an order is an open run whose version is not owed.
 func (r *Record) HasLeft(id order.ID) bool {
@@ -131,7 +140,7 @@ func succeeded(o *order.Order) bool {
 
 // IsAtRest reports whether the same answer again would surely change nothing.
 func (r *Record) IsAtRest(generation uint64, world World) bool {
-	return r.Generation == generation && r.State != order.Outdated && r.State != order.Crowded && !slices.ContainsFunc(r.Open, func(run Run) bool {
+	return r.Generation == generation && r.State != order.Outdated && !slices.ContainsFunc(r.Open, func(run Run) bool {
 		o := world.Run(run.ID)
 		return run.Left != (order.BlockRef{}) || o.State >= order.Included || o.Hold != 0
 	})
