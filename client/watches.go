@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -49,7 +50,7 @@ type Watch struct {
 	Subjects SubjectCounts `json:"subjects"`
 	// Runs counts those that are open and unmined.
 	Runs int `json:"runs"`
-	// Bad is one subject that is invalid or unresolved, if any is.
+	// Bad is one subject that is invalid, unresolved or traded, if any is.
 	Bad *Subject `json:"bad,omitzero"`
 }
 
@@ -122,6 +123,23 @@ type Preview struct {
 	Unexamined int `json:"unexamined"`
 	// UnseenEvents are those of which no recent log was found. Each is rare, or is not declared as its contract has it.
 	UnseenEvents []string `json:"unseen_events,omitzero"`
+	// Risks are those for which the definition is refused, unless its request names them in `accept_risk`.
+	Risks []WatchRisk `json:"risks,omitzero"`
+}
+
+// The risks of a watch's definition.
+const (
+	RiskRepeat = "repeat"
+	RiskSkip   = "skip"
+)
+
+// WatchRisk is a way in which a definition would repeat or skip trades.
+type WatchRisk struct {
+	// Risk is "repeat" or "skip".
+	Risk   string `json:"risk"`
+	Detail string `json:"detail"`
+	// Subjects are those of the examined ones that it would befall.
+	Subjects []string `json:"subjects,omitzero"`
 }
 
 // Previewed is one subject of a preview.
@@ -172,32 +190,36 @@ func (c *Client) PreviewWatch(ctx context.Context, input PreviewInput) (*Preview
 }
 
 // changeWatches sends a position, so that no try of it, however late, undoes a later change.
-func changeWatches[T any](ctx context.Context, c *Client, verb string, content any) (*T, error) {
+func changeWatches[T any](ctx context.Context, c *Client, verb string, content any, risks ...string) (*T, error) {
 	list, err := c.Watches(ctx)
 	if err != nil {
 		return nil, verdict(err, false)
 	}
-	return changeWatchesAt[T](ctx, c, verb, list.Position, content)
+	return changeWatchesAt[T](ctx, c, verb, list.Position, content, risks...)
 }
 
-func changeWatchesAt[T any](ctx context.Context, c *Client, verb, position string, content any) (*T, error) {
-	return change[T](ctx, c, http.MethodPost, "/v1/watches/"+verb+"?position="+url.QueryEscape(position), content)
+func changeWatchesAt[T any](ctx context.Context, c *Client, verb, position string, content any, risks ...string) (*T, error) {
+	query := url.Values{"position": {position}}
+	if len(risks) > 0 {
+		query.Set("accept_risk", strings.Join(risks, ","))
+	}
+	return change[T](ctx, c, http.MethodPost, "/v1/watches/"+verb+"?"+query.Encode(), content)
 }
 
-// AddWatch is safe to repeat. The error is ErrConflict if the name has another definition.
-func (c *Client) AddWatch(ctx context.Context, definition WatchDefinition) (*Watch, error) {
-	return changeWatches[Watch](ctx, c, "add", definition)
+// AddWatch is safe to repeat. The error is ErrConflict if the name has another definition, or if this one has a WatchRisk that is not accepted.
+func (c *Client) AddWatch(ctx context.Context, definition WatchDefinition, accepted ...string) (*Watch, error) {
+	return changeWatches[Watch](ctx, c, "add", definition, accepted...)
 }
 
-// ChangeWatch replaces a watch's definition, and is safe to repeat. Each run then waits for an answer under the new one.
-func (c *Client) ChangeWatch(ctx context.Context, definition WatchDefinition) (*Watch, error) {
-	return changeWatches[Watch](ctx, c, "change", definition)
+// ChangeWatch replaces a watch's definition, and is safe to repeat. Each run then waits for an answer under the new one. Risks are as in AddWatch.
+func (c *Client) ChangeWatch(ctx context.Context, definition WatchDefinition, accepted ...string) (*Watch, error) {
+	return changeWatches[Watch](ctx, c, "change", definition, accepted...)
 }
 
 // ChangeWatchAt is ChangeWatch for a definition that was made from the present one. position is a WatchList's, from before that was read.
 // The error is ErrConflict if a watch has changed since, so that nobody else's change is undone.
-func (c *Client) ChangeWatchAt(ctx context.Context, position string, definition WatchDefinition) (*Watch, error) {
-	return changeWatchesAt[Watch](ctx, c, "change", position, definition)
+func (c *Client) ChangeWatchAt(ctx context.Context, position string, definition WatchDefinition, accepted ...string) (*Watch, error) {
+	return changeWatchesAt[Watch](ctx, c, "change", position, definition, accepted...)
 }
 
 // RemoveWatch cancels a watch's runs, and forgets its subjects. A run that is signed may still be mined.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -20,7 +22,7 @@ type watchCommand struct {
 	Add    watchAddCommand    `cmd:"" help:"Show what a resolver says of real subjects, and then add the watch."`
 	List   watchListCommand   `cmd:"" help:"Show each watch's lag, and its subjects by state."`
 	Show   watchShowCommand   `cmd:"" help:"Show a watch and its subjects, or one subject and its runs."`
-	Change watchChangeCommand `cmd:"" help:"Show which subjects would trade again, and then change the watch. What is left out stays as it is."`
+	Change watchChangeCommand `cmd:"" help:"Show which trades would be repeated or skipped, and then change the watch. A flag that is left out stays as it is."`
 	Remove watchRemoveCommand `cmd:"" help:"Remove a watch, and cancel its runs. Those that are signed may still be mined."`
 }
 
@@ -31,13 +33,14 @@ type watchName struct {
 // watchFlags are the parts of a definition that can change.
 type watchFlags struct {
 	Contract    *config.Address  `placeholder:"ADDRESS" help:"The contract that emits the events."`
-	Event       []string         `sep:"none" placeholder:"DECLARATION" help:"An event as Solidity declares it, such as 'Placed(uint256 indexed id, address trader)'. Give one for each event that opens, changes or ends a subject."`
+	Event       []string         `sep:"none" placeholder:"DECLARATION" help:"An event as Solidity declares it, such as 'Placed(uint256 indexed id, address trader)'. Give one for each event that opens, changes or ends a subject. In a change, they replace all that the watch has."`
 	Subject     []string         `placeholder:"NAME" help:"The parameters that name the subject in every event, with commas between them."`
 	FromBlock   *uint64          `placeholder:"NUMBER" help:"The first block whose logs are read, such as that of the contract's deployment."`
 	Resolver    *config.Address  `placeholder:"ADDRESS" help:"The view that says which order a subject is owed."`
 	ResolverGas *uint64          `placeholder:"1000000" help:"The gas that it may use for one subject."`
 	MaxRuns     *uint64          `placeholder:"50000" help:"The most runs that may be open and unmined in each shard."`
 	Round       *config.Duration `placeholder:"5m" help:"The time in which every subject is resolved again, whatever the logs show."`
+	AcceptRisk  []string         `enum:"repeat,skip" placeholder:"RISK" help:"Save it although the preview shows that it would repeat trades (repeat), or skip some (skip)."`
 	Yes         bool             `xor:"asking" help:"Save it after the preview, without asking."`
 	DryRun      bool             `xor:"asking" help:"Only show the preview."`
 }
@@ -75,7 +78,7 @@ const previewPatience = 20 * time.Second
 
 // save shows the preview, asks, and writes.
 func (f *watchFlags) save(ctx context.Context, flags *apiFlags, api *client.Client, input client.PreviewInput,
-	write func(context.Context, client.WatchDefinition) (*client.Watch, error),
+	write func(context.Context, client.WatchDefinition, ...string) (*client.Watch, error),
 ) error {
 	patient := *flags
 	patient.Timeout = cmp.Or(flags.Timeout, previewPatience)
@@ -85,17 +88,25 @@ func (f *watchFlags) save(ctx context.Context, flags *apiFlags, api *client.Clie
 	if err != nil {
 		return err
 	}
+	var unnamed []string
+	for _, r := range preview.Risks {
+		if !slices.Contains(f.AcceptRisk, r.Risk) && !slices.Contains(unnamed, r.Risk) {
+			unnamed = append(unnamed, r.Risk)
+		}
+	}
 	switch err := printAnswer(flags, tables.Preview, preview); {
 	case err != nil || f.DryRun:
 		return err
+	case len(unnamed) > 0:
+		return fmt.Errorf("nothing was saved, since it would %s trades; if that is meant, give --accept-risk %s", strings.Join(unnamed, " or "), strings.Join(unnamed, ","))
 	case !f.Yes && !term.IsTerminal(int(os.Stdin.Fd())):
 		return errors.New("nothing was saved; give --yes to save it")
 	case !f.Yes && !agrees(ctx, "Save it?"):
 		return errors.New("nothing was saved")
 	}
-	trying, cancel = flags.trying(ctx)
+	trying, cancel = patient.trying(ctx)
 	defer cancel()
-	saved, err := write(trying, input.Definition)
+	saved, err := write(trying, input.Definition, f.AcceptRisk...)
 	if err != nil {
 		return err
 	} else if !flags.JSON {
@@ -139,8 +150,8 @@ func (c *watchChangeCommand) Run(ctx context.Context) error {
 			return err
 		}
 		input := client.PreviewInput{Definition: c.over(was.Definition), Change: true}
-		return c.save(ctx, &c.apiFlags, api, input, func(ctx context.Context, d client.WatchDefinition) (*client.Watch, error) {
-			return api.ChangeWatchAt(ctx, before.Position, d)
+		return c.save(ctx, &c.apiFlags, api, input, func(ctx context.Context, d client.WatchDefinition, accepted ...string) (*client.Watch, error) {
+			return api.ChangeWatchAt(ctx, before.Position, d, accepted...)
 		})
 	})
 }

@@ -52,7 +52,7 @@ contract MorphoBlueResolver is IResolver {
     IMorpho public immutable morpho;
     /// Anyone can create a market whose oracle would sell the keeper worthless collateral.
     mapping(bytes32 id => bool) public trusted;
-    /// How often this contract has liquidated a subject, which is its version.
+    /// How often this contract has liquidated a subject.
     mapping(bytes32 id => mapping(address borrower => uint256)) public turns;
 
     constructor(IMorpho watched, bytes32[] memory markets) {
@@ -70,7 +70,8 @@ contract MorphoBlueResolver is IResolver {
         (order.to, order.data) = (address(this), abi.encodeCall(this.liquidate, (id, borrower)));
         (order.trigger.to, order.trigger.data) = (address(this), abi.encodeCall(this.health, (id, borrower)));
         (order.trigger.op, order.trigger.value, order.trigger.viewGas, order.trigger.enforced) = (Op.Lt, WAD, 300_000, true);
-        return (true, turns[id][borrower], order);
+        // Another deployment counts from zero again, so the version names this one too.
+        return (true, uint256(uint160(address(this))) << 96 | turns[id][borrower], order);
     }
 
     /// What may be borrowed over what is owed. Under 1e18, the loan can be liquidated.

@@ -1416,7 +1416,7 @@ export interface Watch {
    */
   runs: number;
   /**
-   * `bad` is one subject that is invalid or unresolved, if any is.
+   * `bad` is one subject that is invalid, unresolved or traded, if any is.
    */
   bad?: Subject;
 }

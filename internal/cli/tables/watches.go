@@ -95,6 +95,7 @@ func Subject(w io.Writer, s *client.SubjectRuns) error {
 // Preview prints what a definition would make of some subjects.
 func Preview(w io.Writer, p *client.Preview) error {
 	return write(w, func(t table) {
+		defer t.risks(p.Risks)
 		if len(p.Subjects) == 0 {
 			t.row("No recent log names a subject. Unless the contract is new or quiet, check its address and the events' types.")
 			return
@@ -122,6 +123,16 @@ func Preview(w io.Writer, p *client.Preview) error {
 			t.row(fmt.Sprintf("%d subjects that have traded would trade again, and %d that are traded or closed have not been examined.", again, p.Unexamined))
 		}
 	})
+}
+
+func (t table) risks(risks []client.WatchRisk) {
+	for _, r := range risks {
+		t.row()
+		t.row(fmt.Sprintf("It would %s trades: %s.", strings.ToUpper(r.Risk), r.Detail))
+		if len(r.Subjects) > 0 {
+			t.row("Among the subjects: " + strings.Join(r.Subjects, " "))
+		}
+	}
 }
 
 func moment(o *client.Request) string {

@@ -63,8 +63,8 @@ func (s *server) routes() []route {
 		{"GET /v1/watches/{name}/subjects", s.subjects, tokens.Read, &l.pages, 0, []string{"state", "after", "limit"}},
 		{"GET /v1/watches/{name}/subjects/{subject}", s.subject, tokens.Read, &l.pages, 0, nil},
 		{"POST /v1/watches/preview", s.preview, tokens.Admin, &l.pages, maxOrderBody, nil},
-		{"POST /v1/watches/add", s.saveWatch(false), tokens.Admin, &l.admin, maxOrderBody, []string{"position"}},
-		{"POST /v1/watches/change", s.saveWatch(true), tokens.Admin, &l.admin, maxOrderBody, []string{"position"}},
+		{"POST /v1/watches/add", s.saveWatch(false), tokens.Admin, &l.admin, maxOrderBody, []string{"position", "accept_risk"}},
+		{"POST /v1/watches/change", s.saveWatch(true), tokens.Admin, &l.admin, maxOrderBody, []string{"position", "accept_risk"}},
 		{"POST /v1/watches/remove", s.removeWatch, tokens.Admin, &l.admin, freeBody, []string{"position"}},
 	}
 }

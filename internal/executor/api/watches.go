@@ -145,7 +145,12 @@ func (s *server) saveWatch(replaces bool) func(*exchange) *client.Problem {
 		if _, err := s.resolveSome(ctx, w, nil, 0); errors.Is(err, ErrUnfitWatch) {
 			return problem(client.CodeInvalidField, "%v", err)
 		}
-		overviews, refusal := s.changeEverywhere(x, &wire.WatchChange{Name: w.Name, To: w, Replaces: replaces})
+		before, _ := overviewsOf(x.request.Context(), s.Store.Shards) // The position has no part for a shard that is silent.
+		p := proposalOf(w, replaces, before)
+		if refusal := s.refuseRisks(x, p); refusal != nil {
+			return refusal
+		}
+		overviews, refusal := s.changeEverywhere(x, p.change())
 		if refusal != nil {
 			return refusal
 		}

@@ -39,24 +39,27 @@ type Source interface {
 type Sample struct {
 	At      order.BlockRef
 	Answers []wire.Answer
+	// Known counts the first Answers, whose subjects were known and are not among the newest.
+	Known int
 	// Unseen are the events of which it looked for a log and found none, as when one is misspelt.
 	Unseen []order.WatchedEvent
 }
 
-// Preview resolves some known subjects, and up to so many more that the newest logs name, of any shard.
+// Preview resolves some known subjects, and up to so many that the newest logs name, of any shard.
 func Preview(source Source, definition *order.Watch, known []order.Subject, most int) (sample Sample, err error) {
 	if err := awaitCode(source, definition); err != nil {
 		return sample, err
 	}
-	found := search{definition: definition, subjects: slices.Clone(known), most: len(known) + most}
+	found := search{definition: definition, most: most}
 	if most > 0 {
 		found.unseen = slices.Clone(definition.Events)
 	}
 	if err := found.run(source); err != nil {
 		return sample, err
 	}
-	subjects := found.subjects
-	sample.Unseen = found.unseen
+	subjects := slices.DeleteFunc(slices.Clone(known), func(s order.Subject) bool { return slices.Contains(found.subjects, s) })
+	sample.Known, sample.Unseen = len(subjects), found.unseen
+	subjects = append(subjects, found.subjects...)
 	w, told, heard := New(0, 1), wire.Watched{Watch: definition}, map[order.Subject]wire.Answer{}
 	for _, subject := range subjects {
 		told.Due = append(told.Due, wire.Due{Subject: subject, MinBlock: source.View().Head.Number, Urgent: true})
