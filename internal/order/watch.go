@@ -191,7 +191,7 @@ func RunOf(key string) (watch string, subject Subject) {
 }
 
 // RunSpec returns a resolver's order as a run of a version. The ledger gives it its number, its revision and its least block.
-// The version is its oco set, so it trades at most once. It has no retries of its own, since the watch counts and paces those.
+// The version is its oco set, so it trades at most once. It has no retries, unless the ledger gives it some for the guard.
 func (w *Watch) RunSpec(subject Subject, version common.Hash, resolved *Spec) *Spec {
 	run := *resolved
 	run.Key, run.ChainID, run.Exclusive = RunKey(w.Name, subject, 0), w.ChainID, true

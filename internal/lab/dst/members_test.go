@@ -73,7 +73,7 @@ func (k *checker) auditCarriersNoop(r *record, now order.Time) {
 	carrier := k.carrierOf(o.Slot(), &o.Attempts[0])
 	unwanted := slices.ContainsFunc(carrier.seats, func(s *seat) bool {
 		member := k.record(s.spec.Key)
-		return member.cancelling || s.wasBarred || k.setIsWon(s.spec) || k.setIsWon(member.order().Spec)
+		return member.cancelling || k.w.venue.hasDisowned(s.spec) || s.wasBarred || k.setIsWon(s.spec) || k.setIsWon(member.order().Spec)
 	})
 	useless := !slices.ContainsFunc(carrier.seats, func(s *seat) bool {
 		stopped := func(was *order.Order) bool {

@@ -32,6 +32,8 @@ type stop struct {
 	// below is its trigger, unless it is due at once.
 	below     int64
 	dueAtOnce bool
+	// limited means that its call reverts at a price that is more than slippage under its trigger.
+	limited bool
 	// oblivious means that the resolver goes on owing the first trade after it has taken effect.
 	oblivious bool
 	// accrues means that its terms change in every block, with no log. intent says what the resolver then declares.
@@ -65,8 +67,14 @@ type venue struct {
 	unwantedUntil time.Duration
 	faults        map[*node]logFaults
 	watchers      map[*follower]*watcher
-	// trades and encoded only save time.
+	// resolverTakes is added to each of the resolver's calls.
+	resolverTakes time.Duration
+	// firstSigned has when each run's call was, and signedBehind the most trades of its stop that any block had shown at a signature of it.
+	firstSigned  map[string]time.Duration
+	signedBehind map[string]int
+	// trades, audited and encoded only save time.
 	trades  map[*block]map[string]int
+	audited map[*block]bool
 	encoded map[owed]resolver.Reply
 }
 
@@ -84,7 +92,8 @@ type logFaults struct {
 func (w *world) addVenue() *venue {
 	w.venue = &venue{
 		chain: w.chains[0], books: []datedBook{{0, stopBook{}}}, faults: map[*node]logFaults{}, watchers: map[*follower]*watcher{},
-		trades: map[*block]map[string]int{}, encoded: map[owed]resolver.Reply{},
+		trades: map[*block]map[string]int{}, audited: map[*block]bool{}, encoded: map[owed]resolver.Reply{},
+		firstSigned: map[string]time.Duration{}, signedBehind: map[string]int{},
 		definition: &order.Watch{
 			Name: "stops", ChainID: w.chains[0].ID, Contract: exchange, Resolver: common.Address{1}, ResolverGas: 1, MaxRuns: order.DefaultMaxRuns, Round: time.Hour,
 			Events: []order.WatchedEvent{{Topic: stopChanged, Subject: []order.LogWord{{Topic: 1}}}},
@@ -183,8 +192,17 @@ func (v *venue) owedAt(b *block, id uint64, by common.Address) owed {
 	return owed{}
 }
 
+const slippage = 3
+
+func (s stop) floor() int8 {
+	if s.limited {
+		return int8(s.below - slippage)
+	}
+	return anyPrice
+}
+
 func (o owed) call() order.Call {
-	return order.Call{To: exchange, Data: fmt.Appendf(callData(trade, byte(o.id%positions), anyPrice), "%swith %d.", o.asTraderHasIt(), o.interest)}
+	return order.Call{To: exchange, Data: fmt.Appendf(callData(trade, byte(o.id%positions), o.floor()), "%swith %d.", o.asTraderHasIt(), o.interest)}
 }
 
 func (o owed) asTraderHasIt() string {

@@ -68,6 +68,8 @@ func (x *watcher) serve(ask *watch.Ask) {
 		began := x.w.now
 		x.call(l.node, ask.Timeout, x.w.rates.hungRead, func() { result = x.w.venue.serve(l.node, ask) }, func(answered bool) {
 			switch {
+			case answered && ask.Question != nil && x.w.venue.resolverTakes > 0:
+				x.executor.after(x.w.venue.resolverTakes, func() { take(result) })
 			case answered:
 				take(result)
 			case x.w.now-began >= ask.Timeout-time.Millisecond:

@@ -2,6 +2,7 @@ package dst
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -19,6 +20,7 @@ import (
 // A watch's runs are orders, so every rule holds for them. These are added:
 //
 //   - No version of a subject trades twice.
+//   - Nor does a call trade after more trades of its subject than any block had shown when it was signed.
 //   - A run has only terms that the resolver gave, and is signed only if it gave them lately. With an intent, a fee bump may have old interest.
 //   - Once faults end, each subject that the chain shows as open is soon armed on its present terms, or shown with a true reason.
 //     The slow round takes an hour here, so it mends nothing, unless a story says otherwise.
@@ -61,6 +63,8 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 	}
 	if bumped {
 		fits = owed.allows
+	} else {
+		v.noteSigned(stopID(subject), o.Spec.Call)
 	}
 	// The answer's block may itself be max_head_age old, and the check follows it. A halted or idle chain's head is never too old.
 	since := k.w.now - 2*v.chain.MaxHeadAge - k.w.tuning.MaxCheckAge - time.Second
@@ -69,6 +73,57 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 		recent = recent || b.parent != nil && b.minedAt >= since && (gave(b) || gave(b.parent))
 	}
 	require(recent || !k.w.healed, "%s is signed on terms that the resolver has long stopped giving", r.key)
+}
+
+// hasDisowned reports whether a spec is a run's that some block since its own has not allowed. v may be nil.
+func (v *venue) hasDisowned(spec *order.Spec) bool {
+	_, subject := order.RunOf(spec.Key)
+	for number := spec.MinBlock - min(spec.MinBlock, finalityBlocks); v != nil && subject != "" && number <= v.chain.head.Number+v.chain.finality; number++ {
+		if slices.ContainsFunc(v.chain.atHeight[number], func(b *block) bool {
+			return b.minedAt >= v.firstSigned[stem(spec.Call.Data)]-v.chain.MaxHeadAge && !v.owedAt(b, stopID(subject), v.definition.Resolver).allows(spec)
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+// tradesOf counts a stop's among some trades.
+func tradesOf(id uint64, trades map[string]int) (count int) {
+	for name, times := range trades {
+		if strings.HasPrefix(name, fmt.Sprintf("stop %d ", id)) {
+			count += times
+		}
+	}
+	return count
+}
+
+func (v *venue) noteSigned(id uint64, call order.Call) {
+	data := stem(call.Data)
+	v.firstSigned[data] = cmp.Or(v.firstSigned[data], v.chain.w.now)
+	for number := v.chain.final.Number; len(v.chain.atHeight[number]) > 0; number++ {
+		for _, b := range v.chain.atHeight[number] {
+			v.signedBehind[data] = max(v.signedBehind[data], tradesOf(id, v.tradesBy(b)))
+		}
+	}
+}
+
+// auditTurns takes the trades of each new block of the chain.
+func (v *venue) auditTurns() {
+	for b := v.chain.head; b.parent != nil && !v.audited[b] && !v.chain.finalReorged(); b = b.parent {
+		v.audited[b] = true
+		inBlock := map[uint64]int{}
+		for _, r := range b.receipts {
+			for _, call := range r.effects() {
+				var id uint64
+				if _, err := fmt.Sscanf(string(call.Data[min(len(call.Data), 6):]), "stop %d version", &id); err == nil {
+					ahead := tradesOf(id, v.tradesBy(b.parent)) + inBlock[id]
+					require(ahead <= v.signedBehind[stem(call.Data)], "%q trades behind a trade that it was not signed to follow", call.Data)
+					inBlock[id]++
+				}
+			}
+		}
+	}
 }
 
 // madeFor returns the spec for which a transaction made a call that several keys make.
@@ -91,6 +146,7 @@ func (v *venue) auditTrades() {
 	for _, name := range slices.Sorted(maps.Keys(v.tradesBy(c.head))) {
 		require(v.tradesBy(c.head)[name] == 1 || c.finalReorged(), "%strades twice", name)
 	}
+	v.auditTurns()
 }
 
 // unarmed describes a subject that is neither armed on its present terms nor shown with a true reason, or returns "".
@@ -117,9 +173,10 @@ func (w *world) unarmed() string {
 		})
 		failed := slices.ContainsFunc(runs, func(r *record) bool { return r.order().State == order.Failed })
 		if ![order.SubjectStates]bool{
-			order.Armed:      armed && (o.trigger() != nil && !head.market.satisfies(o.trigger()) || v.tradesBy(head)[tradeName(id, o.version)] > 0),
+			order.Armed:      armed && (o.trigger() != nil && !head.market.satisfies(o.trigger()) || head.market.price < int64(o.floor()) || v.tradesBy(head)[tradeName(id, o.version)] > 0),
 			order.Traded:     v.tradesBy(head)[tradeName(id, o.version)] > 0 || v.chain.finalReorged(),
 			order.Unresolved: o.flaw != nil,
+			order.Invalid:    !v.chain.EmptyBlocks && o.expiresAt != 0 && w.maybePast(order.TimeOf(time.Unix(int64(o.expiresAt), 0))),
 			order.Cooling:    failed || len(runs) >= 8,
 			order.Crowded:    leader.running.ledger.LiveRuns(v.definition.Name) >= v.definition.MaxRuns,
 		}[state] {
@@ -187,6 +244,7 @@ func (w *world) tradeOnChain() {
 		// An opening that a reorg has undone may have been signed for, so none is numbered twice.
 		w.labels++
 		s = stop{opening: w.labels, trades: pick(w, 1, 1, 3), below: near, dueAtOnce: w.chance(0.2), oblivious: w.chance(0.15)}
+		s.limited = w.confirmations > finalityBlocks && s.opening%2 == 0
 		if w.chance(0.25) {
 			s.accrues, s.intent = true, pick(w, noIntent, wholeIntent, wholeIntent)
 			s.lasts = uint64(s.opening%2) * 40
@@ -279,7 +337,7 @@ func (w *world) watchedStorm(shards int, sure ...string) {
 	for _, shard := range w.shards {
 		shard.every(500*time.Millisecond, func() { shard.liftAll(false) })
 	}
-	v.limitRuns(order.DefaultMaxRuns) // Otherwise only the slow round would find that there is room.
+	v.limitRuns(order.DefaultMaxRuns)
 	w.run(max(v.unwantedUntil-w.now, 0) + v.chain.BlockTime)
 	w.awaitArmed(recoveryLimit + w.reopenedDelay() + w.drainTime())
 	w.counts["trades of watches"] += len(v.tradesBy(v.chain.head))
@@ -294,6 +352,11 @@ func TestWatchedSeeds(t *testing.T) {
 
 func TestGuardedWatchedSeeds(t *testing.T) {
 	sweep(t, *seedCount/8, withGuard(func(w *world) { w.watchedStorm(pick(w, 1, 1, 1, 2)) })).logCounts(t)
+}
+
+// Here a subject's tries stay open while it changes, and some revert.
+func TestGuardedWatchedSeedsFarFromFinality(t *testing.T) {
+	sweep(t, *seedCount/20, withGuard(func(w *world) { w.confirmations = 24; w.watchedStorm(1) })).logCounts(t)
 }
 
 // A storm seldom draws all of these by chance.
@@ -410,17 +473,16 @@ func TestARemovedWatchTradesNothingUntilItIsBack(t *testing.T) {
 	})
 }
 
-func TestTheSlowRoundGivesACrowdedSubjectThePlaceOfOneThatHasClosed(t *testing.T) {
+func TestACrowdedSubjectGetsThePlaceOfOneThatHasClosed(t *testing.T) {
 	watchedScenario(t, func(w *world, v *venue) {
 		v.limitRuns(1)
-		v.definition.Round = 10 * time.Second
 		w.run(time.Second)
 		w.putStop(0, stop{opening: 1, trades: 1, below: -5})
 		w.putStop(1, stop{opening: 1, trades: 1, dueAtOnce: true})
 		w.run(15 * time.Second)
 		require(len(v.tradesBy(v.chain.head)) == 0 && w.unarmed() == "", "the limit does not hold, or %s", w.unarmed())
 		w.putStop(0, stop{opening: 1})
-		require(w.until(25*time.Second, func() bool { return len(v.tradesBy(v.chain.head)) == 1 }), "it has not traded:%s", lazy(w.describe))
+		require(w.until(10*time.Second, func() bool { return len(v.tradesBy(v.chain.head)) == 1 }), "it has not traded:%s", lazy(w.describe))
 	})
 }
 
@@ -504,6 +566,12 @@ func TestTheRulesOfWatchesCatchPlantedViolations(t *testing.T) {
 			w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true})
 			w.await("the trade", func() bool { return len(v.tradesBy(v.chain.head)) == 1 })
 			v.chain.meddle(0, owed{version: versionsPerOpening}.call())
+			w.run(time.Second)
+		},
+		"was not signed to follow": func(w *world, v *venue) {
+			w.putStop(0, stop{opening: 1, trades: 1, dueAtOnce: true})
+			w.await("the trade", func() bool { return len(v.tradesBy(v.chain.head)) == 1 })
+			v.chain.meddle(0, owed{version: 2 * versionsPerOpening}.call())
 			w.run(time.Second)
 		},
 		"is not armed": func(w *world, v *venue) {

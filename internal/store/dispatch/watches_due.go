@@ -116,7 +116,7 @@ func (w *watchState) askAgain(now time.Duration) {
 
 // remember notes what would call for a subject's next answer.
 func (w *watchState) remember(s order.Subject, record *subject.Record, world subject.World, now order.Time) {
-	if record.State == order.Cooling {
+	if record.State == order.Cooling && record.Until != 0 {
 		w.pauses.Set(pause{record.Until, s})
 	}
 	w.retryUnknown(s, record, now)
@@ -215,20 +215,28 @@ func movesRun(change ledger.Change) bool {
 	return old != nil && order.IsRunKey(o.Spec.Key) && (old.State != o.State || old.HasOpenTry() != o.HasOpenTry() || old.Hold != o.Hold)
 }
 
+// isExpected reports whether a run that has been mined leaves its subject nothing to do that an answer from the same block has not done.
+func isExpected(o *order.Order, record *subject.Record) bool {
+	return o.Inclusion.Outcome == order.CallSucceeded && o.Revised == nil && record.State != order.Outdated
+}
+
 // runMoved asks for the answer that a run needs once it has fired, and that its subject needs once a try has been mined, undone or ended.
 func (l *Leader) runMoved(change ledger.Change) {
 	old, o := change.Old, change.New
 	name, s := l.ledger.RunOf(o)
 	w := l.watch(name)
 	switch wasSigned := old.HasSlot() || old.HasOpenTry(); {
-	case w == nil || w.Subject(s) == nil || !w.Subject(s).Lists(o.ID):
+	case w == nil || w.Subject(s) == nil:
+	case old.State == order.Confirmed: // The reorg of a final block has undone its trade.
+		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number})
+	case !w.Subject(s).Lists(o.ID):
 	case o.State == order.Confirmed && w.Subject(s).HasLeft(o.ID) && w.Subject(s).State != order.Crowded: // An answer has shown its trade.
 	case o.Ended():
 		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: o.State == order.Failed})
 	case o.Hold == order.Unreplayed: // The answer is its replay.
 		w.ask(wire.Due{Subject: s})
 	case o.State == order.Included:
-		if mined := o.Inclusion.Block; w.lastHeard(s).at != mined { // Its own log may have come first.
+		if mined := o.Inclusion.Block; w.lastHeard(s).at != mined || !isExpected(o, w.Subject(s)) { // Its own log may have come first.
 			w.ask(wire.Due{Subject: s, MinBlock: mined.Number, Traded: true})
 		}
 	case wasSigned && (o.State != order.Sent || old.State == order.Included):

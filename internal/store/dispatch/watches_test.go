@@ -138,11 +138,13 @@ func TestARunDoesNotGoOnAnOldAnswer(t *testing.T) {
 	s.expectHanded(itsRun)
 }
 
-func TestARunThatIsNotOwedLeavesItsTagsTurnToTheNext(t *testing.T) {
+func TestAQueuedRunIsHandedOutOnlyOnItsSubjectsNewVersion(t *testing.T) {
 	s := newWatchedShard(t)
 	s.resolve(owed(trader, "a", nil))
 	s.resolve(nextVersion())
-	s.expectHanded(order.RunKey(stops.Name, trader, 2))
+	if s.expectHanded(itsRun); s.batch.Items[0].Spec.OCO != nextVersion().Spec.OCO {
+		t.Errorf("it is handed out as %+v", s.batch.Items[0].Spec)
+	}
 }
 
 func nextVersion() wire.Answer {

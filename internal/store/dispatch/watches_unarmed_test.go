@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -124,5 +125,31 @@ func TestASubjectThatIsOwedAVersionWhichHasTradedIsWarnedOf(t *testing.T) {
 	s.wait(time.Second)
 	if bad := s.Overview().Watches[0].Bad; bad == nil || bad.State != order.Traded || !slices.Equal(s.warned(wire.WatchUnarmed), []string{""}) {
 		t.Errorf("the bad subject is %+v, and the warnings are %v", bad, s.Warnings())
+	}
+}
+
+// Bug 856. The sweep that ends a recovery reaches the run after its subject's first answer.
+func TestARunThatARecoveryFreesLateIsAskedAboutThen(t *testing.T) {
+	s := newWatchedShard(t)
+	s.rest(t, 60_000, 1)
+	s.resolve(stopOn("a"))
+	s.wait(100 * time.Millisecond)
+	for _, step := range []wire.Recover{{Begin: &wire.Rollback{}}, {Resume: true, AcceptUnwatched: true}} {
+		for range 20 {
+			s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{})
+		}
+		s.ledger.Apply(s.ledger.Applied()+1, &ledger.Command{Ops: []ledger.Op{{Recover: &step}}})
+	}
+	s.save()
+	s.restart(t)
+	var holds []order.Hold
+	for range 200 {
+		if len(s.wait(20*time.Millisecond)) > 0 {
+			holds = append(holds, s.ledger.Order(itsRun).Hold)
+			s.resolve(stopOn("a"))
+		}
+	}
+	if hold := s.ledger.Order(itsRun).Hold; hold != 0 || len(holds) == 0 || holds[0] != order.InDoubt {
+		t.Errorf("its hold is %v, and was %v at its answers", hold, holds)
 	}
 }

@@ -182,6 +182,9 @@ func (l *Ledger) endAgain(o *order.Order) {
 	if o.State == order.Confirmed && was.Outcome != in.Outcome && o.Spec.OCO != "" {
 		l.winOCO(o)
 	}
+	if o.State == order.Failed && was.Outcome == order.CallSucceeded {
+		l.freeVersion(o)
+	}
 }
 
 // spendAnew counts the fee of what has used an undone order's slot. A member's is its carrier's.

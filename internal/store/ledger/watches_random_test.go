@@ -67,7 +67,7 @@ func (g *watchGame) answerAny() {
 	if record := g.record(n); record != nil && g.IntN(4) > 0 {
 		version = int(record.Version[31])
 	}
-	a := owes(n, version, fmt.Sprint(g.IntN(5)/4), pick(g.guardGame, stopAtFive, g.withinADay, g.withinADay))
+	a := owes(n, version, fmt.Sprint(g.IntN(5)/4), pick(g.guardGame, stopAtFive, g.withinADay, g.withinADay), func(s *order.Spec) { s.Guarded = n == 0 })
 	if g.IntN(6) == 0 {
 		a = says(n, pick(g.guardGame, wire.OwesNothing, wire.OwesInvalid, wire.OwesUnknown))
 	}

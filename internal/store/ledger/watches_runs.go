@@ -44,18 +44,43 @@ func (l *Ledger) RunsIn(slot *order.Order) (runs []*order.Order) {
 	})
 }
 
-// runsAreOwed reports whether the call in a slot may be signed again. It cancels each run there that the resolver has since
+// runsAreOwed reports whether the call in a slot may be signed again. It stops the try of each run there that the resolver has since
 // owed on other terms, or not at all, so that the slot gets a no-op in place of the fee bump that would have had it mined.
 func (l *Ledger) runsAreOwed(slot *order.Order) bool {
 	unowed := slices.DeleteFunc(l.RunsIn(slot), l.isOwed)
 	for _, o := range unowed {
-		if l.disownedIn(o) != (order.BlockRef{}) {
-			l.legally(func() {
-				l.stop(l.order(o.ID), &order.Failure{Reason: order.Cancelled, Detail: "its call needed a fee bump, and its watch's resolver no longer owes it on those terms"})
-			})
+		if l.IsDisowned(o) || l.version < subject.KeepsRunsFrom && l.disownedIn(o) != (order.BlockRef{}) {
+			l.legally(func() { l.stopDisowned(l.order(o.ID)) })
 		}
 	}
 	return len(unowed) == 0
+}
+
+func (l *Ledger) stopDisowned(o *order.Order) {
+	name, s := l.RunOf(o)
+	w := l.Watch(name)
+	if !subject.IsWithdrawable(o, l.World(o.Spec.ChainID)) {
+		l.stop(o, l.whyUnowed(w.Subject(s), "its call needed a fee bump, and its watch's resolver no longer owes it on those terms"))
+	} else if l.withdraw(o) {
+		l.putSubject(w, s, w.Subject(s).AfterWithdrawal(l.now))
+	}
+}
+
+// withdraw gives a no-op to each carrier that could make a run's call, and reports whether there was any.
+func (l *Ledger) withdraw(o *order.Order) bool {
+	carriers := subject.UnstoppedCarriers(o, l.World(o.Spec.ChainID))
+	for _, carrier := range carriers {
+		l.stopUnmined(carrier, carrierStopped)
+	}
+	return len(carriers) > 0
+}
+
+// whyUnowed returns a run's cancellation. record may be nil.
+func (l *Ledger) whyUnowed(record *subject.Record, detail string) *order.Failure {
+	if l.version >= subject.KeepsRunsFrom && record != nil && record.State == order.Invalid {
+		detail = "the order that its watch's resolver now owes is refused: " + record.Detail
+	}
+	return &order.Failure{Reason: order.Cancelled, Detail: detail}
 }
 
 // disownedIn returns the block since which a run's resolver has answered otherwise than with its terms, or zero. One that has no answer has not.
@@ -117,6 +142,8 @@ func (w chainWorld) Followed() uint64 {
 	}
 	return 0
 }
+
+func (w chainWorld) LedgerVersion() uint8 { return max(w.version, w.Version()) }
 
 // World returns what the subjects of a chain are decided by.
 func (l *Ledger) World(chainID uint64) subject.World { return chainWorld{l, chainID} }
@@ -181,13 +208,16 @@ func (l *Ledger) takeAnswer(w *Watch, at order.BlockRef, a *wire.Answer) {
 	switch {
 	case !plan.Changes(was):
 		return
-	case was == nil && l.watches.subjects >= maxSubjects:
+	case was == nil && l.watches.subjects >= maxSubjects && !l.makeRoom(w, plan.Record):
 		w.Dropped++
 		l.putWatch(w)
 		return
 	}
 	for _, o := range plan.Cancel {
-		l.stop(o, &order.Failure{Reason: order.Cancelled, Detail: "its watch's resolver no longer owes it"})
+		l.stop(o, l.whyUnowed(plan.Record, "its watch's resolver no longer owes it"))
+	}
+	for _, o := range plan.Withdraw {
+		l.withdraw(o)
 	}
 	if plan.Action != subject.None {
 		submission := Submission{Spec: l.runSpec(w, &plan, at, a)}
@@ -204,6 +234,9 @@ func (l *Ledger) takeAnswer(w *Watch, at order.BlockRef, a *wire.Answer) {
 func (l *Ledger) runSpec(w *Watch, plan *subject.Plan, at order.BlockRef, a *wire.Answer) *order.Spec {
 	spec := *a.Spec
 	spec.MinBlock = at.Number
+	if l.version >= subject.KeepsRunsFrom && spec.Guarded {
+		spec.RetryReverts = subject.GuardedRetries
+	}
 	if o := plan.Run; o != nil {
 		spec.Key, spec.Revision = o.Spec.Key, max(o.NewestSpec().Revision, o.RefusedSoFar().Revision)+1
 		return &spec
@@ -214,6 +247,16 @@ func (l *Ledger) runSpec(w *Watch, plan *subject.Plan, at order.BlockRef, a *wir
 		spec.Key = order.RunKey(w.Watch.Name, a.Subject, plan.Record.Runs)
 	}
 	return &spec
+}
+
+// freeVersion takes an order whose success a final block's reorg has undone for good. If it is a run, no client can send it again, so its
+// version may have another. A try whose slot is not final could still run, and the set then stays won.
+func (l *Ledger) freeVersion(o *order.Order) {
+	name, _ := l.RunOf(o)
+	mayRun := findTry(o, func(t *order.Try) bool { return !l.isSettled(t.Slot) }) >= 0
+	if l.version >= subject.KeepsRunsFrom && name != "" && o.Void == nil && o.Adoption == nil && !mayRun {
+		l.putGroup(ocoGroup(o.Spec), group{})
+	}
 }
 
 // keepFired edits a fired run's revision, so that it keeps its place in the queue, where its check reads its new trigger. Such a run

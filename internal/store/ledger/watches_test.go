@@ -114,7 +114,9 @@ func TestAnAnswerMakesARunWhichFollowsItsTermsAndTradesOnce(t *testing.T) {
 }
 
 func TestARunThatIsNotOwedWaitsUnsignedAndIsCancelledOnlyOnceThatIsFinal(t *testing.T) {
-	for name, other := range map[string]wire.Answer{"nothing": says(1, wire.OwesNothing), "invalid": says(1, wire.OwesInvalid), "another version": owes(1, 1, "")} {
+	invalid := says(1, wire.OwesInvalid)
+	invalid.Version[31] = 1
+	for name, other := range map[string]wire.Answer{"nothing": says(1, wire.OwesNothing), "another version that is invalid": invalid} {
 		t.Run(name, func(t *testing.T) {
 			runWatched(t, func(r *guardRig) {
 				r.answer(owes(1, 0, ""))
@@ -241,7 +243,7 @@ func TestDustStopsAtTheLimitAndTakesNoSubjectsPlace(t *testing.T) {
 		for version := range 30 {
 			r.answer(owes(1, version, ""), owes(3, 0, ""))
 		}
-		if r.expectSubject(1, order.Armed, 30); r.LiveRuns("stops") != 2 {
+		if r.expectSubject(1, order.Armed, 1); r.LiveRuns("stops") != 2 {
 			r.Fatalf("%d runs are live", r.LiveRuns("stops"))
 		}
 		r.trade(runKey(2, 1))

@@ -31,6 +31,8 @@ type World interface {
 	Final(order.BlockRef) bool
 	// Followed returns the number of the newest block whose receipts the ledger has.
 	Followed() uint64
+	// LedgerVersion returns the version whose rules apply.
+	LedgerVersion() uint8
 }
 
 // IsPastGrace reports whether a signed run that a block has disowned has had its time.
@@ -56,7 +58,7 @@ const (
 	None Action = iota
 	// Create makes a new run.
 	Create
-	// Revise gives the Plan's Run the answer's terms. That also frees one which a recovery holds.
+	// Revise gives the Plan's Run the answer's version and terms. That also frees one which a recovery holds.
 	Revise
 )
 
@@ -65,9 +67,14 @@ type Plan struct {
 	// Record is the subject's new one, which Submitted completes if there is an action. It is nil if the subject is not kept.
 	Record *Record
 	Cancel []*order.Order
-	Action Action
-	Run    *order.Order
-	intent common.Hash
+	// Withdraw has the runs whose unmined carriers get no-ops. The runs themselves stay open.
+	Withdraw []*order.Order
+	Action   Action
+	Run      *order.Order
+	intent   common.Hash
+	// revives means that the Run was to fail.
+	revives bool
+	now     order.Time
 }
 
 // Changes reports whether carrying the plan out would change anything. was is what Decide was given.
@@ -75,7 +82,7 @@ func (p *Plan) Changes(was *Record) bool {
 	if was == nil || p.Record == nil {
 		return was != p.Record
 	}
-	return p.Action != None || len(p.Cancel) > 0 || !was.equal(p.Record)
+	return p.Action != None || len(p.Cancel)+len(p.Withdraw) > 0 || !was.equal(p.Record)
 }
 
 // Decide returns the plan for an answer. was is nil for a new subject.
@@ -89,14 +96,16 @@ func Decide(was *Record, on Occasion, world World) Plan {
 		on.Kind, on.Detail = wire.OwesInvalid, "expires_at: has already passed"
 	}
 	r.dropEnded(world)
+	r.countReverts(on.Now, world)
 	r.hear(on, world)
-	p := Plan{Record: r, intent: on.Intent}
+	p := Plan{Record: r, intent: on.Intent, now: on.Now}
 	if on.Kind != wire.OwesUnknown {
 		p.leave(on, world)
 	}
 	switch on.Kind {
 	case wire.OwesOrder:
 		p.owe(on, world)
+		r.awaitMisses(world)
 	case wire.OwesNothing:
 		r.show(order.Closed, "")
 		if len(r.Open) == 0 && (on.Tight || on.Now.Sub(r.SinceAt) > keepClosed && world.Final(r.Since)) {
@@ -148,10 +157,18 @@ func (p *Plan) leave(on Occasion, world World) {
 	}
 	for i := range p.Record.Open {
 		run := &p.Record.Open[i]
-		note(&run.Left, on.Kind != wire.OwesOrder || run.Version != on.Version)
-		note(&run.Disowned, !run.isOwedBy(&on.Answer, world.Run(run.ID)))
-		if run.overstays(world) {
-			p.Cancel = append(p.Cancel, world.Run(run.ID))
+		o := world.Run(run.ID)
+		// An order that is refused may be allowed again, so its run waits as a client's order does.
+		owesOne := on.Kind == wire.OwesOrder || on.Kind == wire.OwesInvalid && keepsRuns(world)
+		note(&run.Left, !owesOne || run.Version != on.Version)
+		note(&run.Disowned, !run.isOwedBy(&on.Answer, o))
+		switch {
+		case !run.overstays(world):
+		case IsWithdrawable(o, world):
+			p.Withdraw = append(p.Withdraw, o)
+			p.Record.countWithdrawal(on.Now)
+		default:
+			p.Cancel = append(p.Cancel, o)
 		}
 	}
 	for p.cancelFirst(world, func(run Run) bool { return run.Left != (order.BlockRef{}) && world.Final(run.Left) }) {
@@ -166,33 +183,42 @@ func (p *Plan) cancelFirst(world World, chosen func(Run) bool) bool {
 		return false
 	}
 	o := world.Run(r.Open[i].ID)
-	p.Cancel, r.Open, r.Reverts = append(p.Cancel, o), slices.Delete(r.Open, i, i+1), r.Reverts+o.Reverts()
+	reverts := r.Open[i].uncounted(o)
+	p.Cancel, r.Open, r.Reverts = append(p.Cancel, o), slices.Delete(r.Open, i, i+1), r.Reverts+reverts
 	return true
 }
 
-// RunOf returns the open run of a version, or nil.
+// RunOf returns the newest open run of a version, or nil.
 func (r *Record) RunOf(version common.Hash) *Run {
-	if i := slices.IndexFunc(r.Open, func(run Run) bool { return run.Version == version }); i >= 0 {
-		return &r.Open[i]
+	for i, run := range slices.Backward(r.Open) {
+		if run.Version == version {
+			return &r.Open[i]
+		}
 	}
 	return nil
 }
 
 func (p *Plan) owe(on Occasion, world World) {
 	r := p.Record
-	run := r.RunOf(on.Version)
 	if world.Traded(on.Spec) {
 		p.cancelFirst(world, func(run Run) bool { return run.Version == on.Version })
 		r.show(order.Traded, "the resolver still owes a version that has traded")
 		return
 	}
+	run := r.runFor(on, world)
 	if run == nil {
 		p.create(on, world)
 		return
 	}
-	o := world.Run(run.ID)
+	o, keeps := world.Run(run.ID), keepsRuns(world)
+	until, why := r.pauseAfterFailures()
 	switch r.show(order.Armed, ""); {
-	case run.isOwedBy(&on.Answer, o) && o.Hold != order.Unreplayed:
+	case keeps && isCancelled(o):
+		r.show(order.Outdated, "its run was cancelled while it was signed, and the next follows once that is final")
+	case keeps && !o.HasSlot() && len(o.Tries) > 0 && on.Now < until:
+		r.show(order.Cooling, why)
+		r.Until = until
+	case run.isOwedBy(&on.Answer, o) && o.Hold != order.Unreplayed && (!keeps || !isSpent(o)):
 	case o.HasSlot() || slices.Contains(p.Cancel, o):
 		detail := "its run was signed before the terms changed"
 		if on.Intent == (common.Hash{}) {
@@ -200,7 +226,7 @@ func (p *Plan) owe(on Occasion, world World) {
 		}
 		r.show(order.Outdated, detail)
 	default:
-		p.Action, p.Run = Revise, o
+		p.Action, p.Run, p.revives = Revise, o, keeps && o.Failure != nil
 	}
 }
 
@@ -246,7 +272,10 @@ func (p *Plan) Submitted(status wire.Status, o *order.Order) {
 	case p.Action == Create:
 		r.Open = append(r.Open, Run{ID: o.ID, Version: r.Version, Terms: r.Terms, Intent: p.intent})
 	default:
-		run := r.RunOf(r.Version)
-		run.Terms, run.Intent, run.Revision, run.Disowned = r.Terms, p.intent, o.NewestSpec().Revision, order.BlockRef{}
+		run := r.run(p.Run.ID)
+		*run = Run{ID: run.ID, Version: r.Version, Terms: r.Terms, Intent: p.intent, Revision: o.NewestSpec().Revision, Reverts: run.Reverts}
+		if p.revives {
+			r.Failures, r.EndedAt = r.Failures+1, p.now
+		}
 	}
 }

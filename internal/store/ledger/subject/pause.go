@@ -22,7 +22,7 @@ const (
 
 // countEnd takes a run that has ended.
 func (r *Record) countEnd(run Run, o *order.Order) {
-	r.Reverts += o.Reverts()
+	r.Reverts += run.uncounted(o)
 	switch {
 	case o.State == order.Confirmed:
 		r.Successes, r.Failures, r.Reverts = append(r.Successes, o.EndedAt), 0, 0
@@ -35,6 +35,46 @@ func (r *Record) countEnd(run Run, o *order.Order) {
 	r.EndedAt = max(r.EndedAt, o.EndedAt)
 }
 
+// uncounted returns how many of a run's reverts its record has yet to count.
+func (run *Run) uncounted(o *order.Order) int { return max(o.Reverts()-run.Reverts, 0) }
+
+// countReverts takes those of the open runs. So a run that retries is paced as a series of runs would be.
+func (r *Record) countReverts(now order.Time, world World) {
+	for i := 0; i < len(r.Open) && keepsRuns(world); i++ {
+		run := &r.Open[i]
+		if more := run.uncounted(world.Run(run.ID)); more > 0 {
+			run.Reverts, r.Reverts, r.EndedAt = run.Reverts+more, r.Reverts+more, now
+		}
+	}
+}
+
+// countWithdrawal takes a no-op as a revert. It is paid for too, and costs the carrier's other members their tries.
+func (r *Record) countWithdrawal(now order.Time) { r.Reverts, r.EndedAt = r.Reverts+1, now }
+
+// AfterWithdrawal returns the record once a run has been withdrawn without a new answer.
+func (r *Record) AfterWithdrawal(now order.Time) *Record {
+	fresh := *r
+	fresh.countWithdrawal(now)
+	return &fresh
+}
+
+// pauseEnd returns zero for fewer steps than none.
+func pauseEnd(from order.Time, steps int, first, longest time.Duration) order.Time {
+	if steps < 0 {
+		return 0
+	}
+	return from.Add(min(first<<min(steps, 20), longest))
+}
+
+// pauseAfterFailures returns when the next try may be made, and why not sooner.
+func (r *Record) pauseAfterFailures() (until order.Time, why string) {
+	until = pauseEnd(r.EndedAt, r.Failures-2, firstFailurePause, longestFailurePause)
+	if paid := pauseEnd(r.EndedAt, r.Reverts-freeReverts, firstPaidPause, longestPaidPause); paid > until {
+		return paid, "its runs keep reverting on chain"
+	}
+	return until, "its runs keep failing"
+}
+
 // pause returns when the next run may be made, and why not sooner. unfinal counts the open runs that have succeeded.
 func (r *Record) pause(unfinal int, now order.Time) (until order.Time, why string) {
 	r.Successes = slices.DeleteFunc(r.Successes, func(at order.Time) bool { return now.Sub(at) > successWindow })
@@ -42,16 +82,9 @@ func (r *Record) pause(unfinal int, now order.Time) (until order.Time, why strin
 	if unfinal > 0 {
 		from = max(from, r.SinceAt)
 	}
-	consider := func(from order.Time, steps int, first, longest time.Duration, cause string) {
-		if steps < 0 {
-			return
-		}
-		if end := from.Add(min(first<<min(steps, 20), longest)); end > until {
-			until, why = end, cause
-		}
+	until, why = r.pauseAfterFailures()
+	if end := pauseEnd(from, len(r.Successes)+unfinal-freeSuccesses, firstPaidPause, longestPaidPause); end > until {
+		return end, "it has traded many times within an hour"
 	}
-	consider(r.EndedAt, r.Failures-2, firstFailurePause, longestFailurePause, "its runs keep failing")
-	consider(r.EndedAt, r.Reverts-freeReverts, firstPaidPause, longestPaidPause, "its runs keep reverting on chain")
-	consider(from, len(r.Successes)+unfinal-freeSuccesses, firstPaidPause, longestPaidPause, "it has traded many times within an hour")
 	return until, why
 }

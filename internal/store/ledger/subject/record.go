@@ -32,12 +32,12 @@ type Record struct {
 	// Runs is the number of the last run. Open are those that had not ended at the last answer, oldest first.
 	Runs uint64
 	Open []Run
-	// Failures counts the failed runs of this version, and Reverts the calls that have reverted on chain since the last success.
+	// Failures counts the failed runs of this version, and Reverts the calls that have reverted on chain or been withdrawn since the last success.
 	Failures, Reverts int
 	// Successes are the times of the recent ones, and EndedAt is when the last run succeeded or failed.
 	Successes []order.Time
 	EndedAt   order.Time
-	// Until is the end of the pause, while it is Cooling.
+	// Until is the end of the pause, while it is Cooling. It is zero if that is when a block becomes final.
 	Until order.Time
 }
 
@@ -53,6 +53,8 @@ type Run struct {
 	Disowned order.BlockRef
 	// Intent is that of the answer with its Terms.
 	Intent common.Hash
+	// Reverts is how many of its own the record has counted. It is zero before version 9.
+	Reverts int
 }
 
 // Arms reports whether an order is owed by the last answer, which was given to a generation of its watch. Only the call that it has signed
@@ -92,6 +94,7 @@ func (run *Run) isOwedBy(a *wire.Answer, o *order.Order) bool {
 func onlyExtends(owed, signed *order.Spec) bool {
 	same := *owed
 	same.Key, same.Revision, same.MinBlock, same.ExpiresAt = signed.Key, signed.Revision, signed.MinBlock, signed.ExpiresAt
+	same.RetryReverts = signed.RetryReverts
 	return signed.ExpiresAt != 0 && owed.ExpiresAt >= signed.ExpiresAt && same.Equal(signed)
 }
 
@@ -99,11 +102,17 @@ func onlyExtends(owed, signed *order.Spec) bool {
 func (run *Run) overstays(world World) bool {
 	o := world.Run(run.ID)
 	unmined := o.State == order.Sent && o.Inclusion == nil || slices.ContainsFunc(o.Tries, func(t order.Try) bool { return t.Open && t.Inclusion.Outcome == 0 })
+	if IsWithdrawable(o, world) {
+		unmined = len(UnstoppedCarriers(o, world)) > 0
+	}
+	if keepsRuns(world) && world.Replaced(run.Disowned) { // That block may only have shown the run's own trade.
+		return false
+	}
 	stopped := o.Ended() || o.Failure != nil && o.Failure.Reason.EndsOrder()
 	return run.Disowned != order.BlockRef{} && IsPastGrace(run.Disowned, world) && unmined && !stopped && !succeeded(o)
 }
 
-// HasOverstayed reports whether an answer like the last would cancel a signed run.
+// HasOverstayed reports whether an answer like the last would cancel or withdraw a signed run.
 func (r *Record) HasOverstayed(world World) bool {
 	return slices.ContainsFunc(r.Open, func(run Run) bool { return run.overstays(world) })
 }
@@ -140,9 +149,9 @@ func succeeded(o *order.Order) bool {
 
 // IsAtRest reports whether the same answer again would surely change nothing.
 func (r *Record) IsAtRest(generation uint64, world World) bool {
-	return r.Generation == generation && r.State != order.Outdated && !slices.ContainsFunc(r.Open, func(run Run) bool {
+	return r.Generation == generation && r.State != order.Outdated && (r.State != order.Cooling || r.Until != 0) && !slices.ContainsFunc(r.Open, func(run Run) bool {
 		o := world.Run(run.ID)
-		return run.Left != (order.BlockRef{}) || o.State >= order.Included || o.Hold != 0
+		return run.Left != (order.BlockRef{}) || o.State >= order.Included || o.Hold != 0 || keepsRuns(world) && (isSpent(o) || run.uncounted(o) > 0)
 	})
 }
 
