@@ -62,10 +62,10 @@ func Preview(source Source, definition *order.Watch, known []order.Subject, most
 	subjects = append(subjects, found.subjects...)
 	w, told, heard := New(0, 1), wire.Watched{Watch: definition}, map[order.Subject]wire.Answer{}
 	for _, subject := range subjects {
-		told.Due = append(told.Due, wire.Due{Subject: subject, MinBlock: source.View().Head.Number, Urgent: true})
+		told.Due = append(told.Due, wire.Due{Subject: subject, MinBlock: source.View().backed().Head.Number, Urgent: true})
 	}
 	w.Tell(&wire.Watching{Watches: []wire.Watched{told}})
-	for sample.At = source.View().Head.BlockRef; ; {
+	for sample.At = source.View().backed().Head.BlockRef; ; {
 		view := source.View()
 		view.Followed = false // So it reads no logs.
 		asks, reports := w.Step(view, source.Now())
@@ -98,7 +98,7 @@ func awaitCode(source Source, w *order.Watch) error {
 	deadline := source.Now() + codeWait
 	for i, address := range [...]common.Address{w.Contract, w.Resolver} {
 		for lacking := (order.BlockRef{}); ; {
-			if head := source.View().Head.BlockRef; head != lacking && head != (order.BlockRef{}) {
+			if head := source.View().backed().Head.BlockRef; head != lacking && head != (order.BlockRef{}) {
 				if !source.LacksCode(head, address) {
 					break
 				}
@@ -128,7 +128,7 @@ type search struct {
 
 // run takes one endpoint's word, and the next one's after a failure.
 func (s *search) run(source Source) (failure error) {
-	view, began, first := source.View(), source.Now(), s.definition.FromBlock
+	view, began, first := source.View().backed(), source.Now(), s.definition.FromBlock
 	if view.Head.BlockRef == (order.BlockRef{}) || len(view.Informants) == 0 {
 		return errors.New("no RPC endpoint has a recent block")
 	}

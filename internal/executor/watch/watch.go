@@ -46,6 +46,14 @@ type View struct {
 	Quorum     int
 }
 
+// backed returns the view without a head whose number may be false. No quorum would ever share that, or any head behind it.
+func (v View) backed() View {
+	if v.Head.Backed != (order.BlockRef{}) {
+		v.Head = chain.Head{BlockRef: v.Head.Backed}
+	}
+	return v
+}
+
 // Ask is one call to one endpoint. It has a Filter, or a Question, or else asks for the block at At.Number.
 type Ask struct {
 	Of      *endpoint.Endpoint
@@ -174,6 +182,7 @@ func (w *Watcher) Definition(report *wire.Resolved) *order.Watch {
 
 // Step returns the calls to make and the reports to send, in order. It must follow each Tell, Take and new head.
 func (w *Watcher) Step(view View, now time.Duration) (asks []*Ask, reports []*wire.Resolved) {
+	view = view.backed()
 	w.view = view
 	current := view.Head.BlockRef != order.BlockRef{}
 	if current && !w.Idle() {

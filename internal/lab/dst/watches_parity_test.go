@@ -28,6 +28,7 @@ type twins struct {
 func (w *world) placeTwins() *twins {
 	t := &twins{world: w, c: w.chains[0], stop: stop{opening: 1, trades: 1, below: twinTrigger, limited: true}}
 	t.c.addNode()
+	t.c.addNode()
 	w.startWatch()
 	w.putStop(0, t.stop)
 	w.awaitArmed(10 * time.Second)
@@ -188,4 +189,19 @@ func TestTheTriesOfTwoVersionsDoNotBothTradeAfterAReorg(t *testing.T) {
 		// The new version is still owed, and may now follow.
 		require(t.until(2*twinLag*blockTime, func() bool { return len(t.venue.tradesBy(t.c.head)) == 2 }), "it waits for finality:%s", lazy(t.describe))
 	})
+}
+
+// Bug 970. The endpoint is wrong throughout.
+func TestOneEndpointsFalseHeadHoldsUpNoRun(t *testing.T) {
+	for _, isGuarded := range []bool{false, true} {
+		playTwins(t, "false head", isGuarded, func(t *twins) {
+			t.c.nodes[2].tell(falseHead)
+			t.run(time.Second)
+			t.change(move)
+			t.run(2 * blockTime)
+			require(t.unarmed() == "", "%s is not armed", t.unarmed())
+			t.race()
+			t.c.nodes[2].tell("")
+		})
+	}
 }
