@@ -19,3 +19,4 @@ The same mistake was in three more places:
 **Cost.** A series may begin although a store that failed twice still had the log. That costs one base, of new parts only.
 
 **Tests.** `TestTheBackupGoesOnWhileAnyStoreHasMore` and `TestTheBackupGoesOnAmongSeveralTroubles` run the whole backup in simulated time, with five stores and the real client of a bucket. Troubles last for good. They ask only that a restore gives a true and recent state, from one new base, and that old objects go. `-trouble-seeds` draws more mixes.
+They run on one thread, since the race detector of Go 1.26 crashed when two threads ran a bubble's timers at once.

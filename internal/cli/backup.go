@@ -18,6 +18,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store"
 	"github.com/kestrel-perps/kestrel/internal/store/backup"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
 type backupCmd struct {
@@ -162,7 +163,7 @@ func (c *backupVerifyCmd) Run(ctx context.Context) error {
 			witnessed = store.AskWitnessed(ctx, operator, shard)
 		}
 		c.expect(ctx, &reading, witnessed, "store")
-		if err := errors.Join(c.verify(ctx, cluster, shard, reading), c.verifyArchive(ctx, cluster, shard)); err != nil {
+		if err := c.verify(ctx, cluster, shard, reading); err != nil {
 			failures = append(failures, fmt.Errorf("shard %d: %w", shard, err))
 		}
 	}
@@ -170,7 +171,7 @@ func (c *backupVerifyCmd) Run(ctx context.Context) error {
 }
 
 // verifyArchive leaves it out for a copy of the backup, which may be read where the archive is not.
-func (c *backupVerifyCmd) verifyArchive(ctx context.Context, cluster *config.Cluster, shard int) error {
+func (c *backupVerifyCmd) verifyArchive(ctx context.Context, cluster *config.Cluster, shard int, state ledger.Disk) error {
 	if cluster.Backup.Archive == "" || c.From != "" {
 		return nil
 	}
@@ -178,7 +179,7 @@ func (c *backupVerifyCmd) verifyArchive(ctx context.Context, cluster *config.Clu
 	if err != nil {
 		return err
 	}
-	files, lines, err := backup.VerifyArchive(ctx, backup.ShelfOf(target, cluster.ID, shard))
+	files, lines, err := backup.VerifyArchive(ctx, backup.ShelfOf(target, cluster.ID, shard), state)
 	if err != nil {
 		return fmt.Errorf("the archive: %w", err)
 	}
@@ -188,7 +189,11 @@ func (c *backupVerifyCmd) verifyArchive(ctx context.Context, cluster *config.Clu
 
 // verify rebuilds every history, since a restore may be asked for any.
 func (c *backupVerifyCmd) verify(ctx context.Context, cluster *config.Cluster, shard int, reading backup.Reading) error {
-	restored, err := store.Rehearse(ctx, cluster, shard, reading, c.ScratchDir)
+	var inspected bool
+	var archiveErr error
+	restored, err := store.Rehearse(ctx, cluster, shard, reading, c.ScratchDir, func(state ledger.Disk) {
+		inspected, archiveErr = true, c.verifyArchive(ctx, cluster, shard, state)
+	})
 	if fork, ok := errors.AsType[*backup.ForkError](err); ok {
 		fmt.Printf("A restore of shard %d will ask, because %v\n", shard, fork)
 		err = nil
@@ -196,11 +201,16 @@ func (c *backupVerifyCmd) verify(ctx context.Context, cluster *config.Cluster, s
 			reading.Series = history.Series
 			err = errors.Join(err, c.verify(ctx, cluster, shard, reading))
 		}
-	} else if restored != nil && restored.Reached != nil {
+		return err
+	}
+	if !inspected {
+		archiveErr = c.verifyArchive(ctx, cluster, shard, nil)
+	}
+	if restored != nil && restored.Reached != nil {
 		printReached(shard, restored.Reached)
 		if len(restored.Damage) > 0 {
 			err = cmp.Or(err, backup.ErrDamaged)
 		}
 	}
-	return err
+	return errors.Join(err, archiveErr)
 }

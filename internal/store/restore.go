@@ -55,15 +55,16 @@ func Preview(ctx context.Context, node *config.Node, from backup.Reading) (*Rest
 	if err := os.MkdirAll(node.DataDir, 0o700); err != nil {
 		return nil, err
 	}
-	return rehearse(ctx, node.Cluster, node.Cluster.Store(node.Name).Shard, from, node.DataDir, true)
+	return rehearse(ctx, node.Cluster, node.Cluster.Store(node.Name).Shard, from, node.DataDir, true, nil)
 }
 
 // Rehearse rebuilds a shard's state as Restore does, in a new directory under scratch, and keeps nothing. It needs none of a store's files.
-func Rehearse(ctx context.Context, cluster *config.Cluster, shard int, from backup.Reading, scratch string) (*Restored, error) {
-	return rehearse(ctx, cluster, shard, from, scratch, false)
+// inspect is given that state, unless it cannot be rebuilt.
+func Rehearse(ctx context.Context, cluster *config.Cluster, shard int, from backup.Reading, scratch string, inspect func(ledger.Disk)) (*Restored, error) {
+	return rehearse(ctx, cluster, shard, from, scratch, false, inspect)
 }
 
-func rehearse(ctx context.Context, cluster *config.Cluster, shard int, from backup.Reading, scratch string, partial bool) (*Restored, error) {
+func rehearse(ctx context.Context, cluster *config.Cluster, shard int, from backup.Reading, scratch string, partial bool, inspect func(ledger.Disk)) (*Restored, error) {
 	dir, err := os.MkdirTemp(scratch, "kestrel-verify-")
 	if err != nil {
 		return nil, err
@@ -71,7 +72,7 @@ func rehearse(ctx context.Context, cluster *config.Cluster, shard int, from back
 	rehearsals.Store(dir, nil)
 	defer rehearsals.Delete(dir)
 	log := slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError})).With("rehearsal", dir)
-	r := &rebuilder{node: &config.Node{Cluster: cluster, Log: log, DataDir: filepath.Join(dir, restoringDir)}, shard: shard}
+	r := &rebuilder{node: &config.Node{Cluster: cluster, Log: log, DataDir: filepath.Join(dir, restoringDir)}, shard: shard, inspect: inspect}
 	restored, err := r.rebuild(ctx, from, partial)
 	return restored, errors.Join(err, os.RemoveAll(dir))
 }
@@ -134,6 +135,8 @@ type rebuilder struct {
 	shard int
 	// store is opened once the base is known to be sound.
 	store *store
+	// inspect, unless nil, is given the finished state.
+	inspect func(ledger.Disk)
 }
 
 func newRebuilder(node *config.Node) *rebuilder {
@@ -169,7 +172,11 @@ func (r *rebuilder) rebuild(ctx context.Context, from backup.Reading, partial bo
 	if err != nil {
 		return nil, err
 	}
-	return restored, errors.Join(r.store.saveDurably(), r.store.disk.db.Set(ledger.OriginKey, origin, pebble.NoSync), r.store.disk.db.Flush())
+	err = errors.Join(r.store.saveDurably(), r.store.disk.db.Set(ledger.OriginKey, origin, pebble.NoSync), r.store.disk.db.Flush())
+	if err == nil && r.inspect != nil {
+		r.inspect(r.store.disk)
+	}
+	return restored, err
 }
 
 func (r *rebuilder) Base(state io.Reader) error {

@@ -121,6 +121,7 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 	}
 	var failure error
 	for _, file := range oldestFirst(slices.Collect(maps.Keys(drafts))) {
+		drafts[file].spares = found.spares[file]
 		now, err := a.replace(ctx, shelf, from, drafts[file], index)
 		if err != nil {
 			failure = fmt.Errorf("%s: %w", shelf.nameOf(file), err)

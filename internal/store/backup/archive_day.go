@@ -31,6 +31,8 @@ type draft struct {
 	sum uint64
 	// found are the adopted orders. Their lines are held back, since a lost history may have left better ones.
 	found map[string]foundLine
+	// spares names those that the day has.
+	spares []string
 }
 
 type foundLine struct {
@@ -104,6 +106,14 @@ func (d *draft) readNotes() ([]note, error) {
 	return notes, binary.Read(content, binary.BigEndian, notes)
 }
 
+// finish returns the file. It may be called again.
+func (d *draft) finish() (*io.SectionReader, error) {
+	if err := d.zipped.Close(); err != nil {
+		return nil, err
+	}
+	return contentOf(d.lines)
+}
+
 // contentOf returns what has been written to a file.
 func contentOf(file *os.File) (*io.SectionReader, error) {
 	size, err := file.Seek(0, io.SeekCurrent)
@@ -118,10 +128,8 @@ func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *dra
 		err = a.askOf(ctx, from, request{Ends: keys}, func(said answer, _ io.Reader) error { ends = said.Ends; return nil })
 		return ends, err
 	}}
-	if there {
-		if err := old.carryOver(shelf.lines(ctx, name)); err != nil {
-			return now, err
-		}
+	if err := old.carryOver(ctx, shelf, there); err != nil {
+		return now, err
 	}
 	for _, key := range slices.Sorted(maps.Keys(d.found)) {
 		if keeper := index.keeperOf(key); keeper == "" || keeper == d.file {
@@ -133,14 +141,16 @@ func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *dra
 	if now = (written{Size: was.Size, Lost: old.lost, Shrunk: old.shrunk, Found: old.kept}); old.sum == d.sum {
 		return now, shelf.expectSize(ctx, name, was.Size)
 	}
-	closed := d.zipped.Close()
-	content, err := contentOf(d.lines)
-	if err := cmp.Or(closed, err, shelf.expectSize(ctx, name, was.Size), ctx.Err()); err != nil {
+	content, err := d.finish()
+	if err := cmp.Or(err, shelf.expectSize(ctx, name, was.Size), ctx.Err()); err != nil {
 		return now, err
 	}
 	now.Size = content.Size()
 	a.log.Debug("writing a day of the archive", "object", name, "bytes", now.Size)
-	if err := shelf.Put(ctx, name, content); err != nil || a.settings().OrderRetention == 0 {
+	if a.settings().OrderRetention == 0 {
+		return now, shelf.Put(ctx, name, content)
+	}
+	if err := shelf.putMarked(ctx, d.file, content); err != nil {
 		return now, err
 	}
 	_, err = shelf.countLines(ctx, name) // It may be about to become the only copy.

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"maps"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
@@ -68,90 +66,108 @@ func (s Shelf) countLines(ctx context.Context, name string) (count int, _ error)
 	return count, nil
 }
 
-// VerifyArchive reads every file of a shard's archive, and names those that cannot be.
-func VerifyArchive(ctx context.Context, shelf Shelf) (files, lines int, _ error) {
-	found, err := readArchive(ctx, shelf)
-	if err != nil {
-		return 0, 0, err
+// eachEnd visits lines with their keys' ends.
+func eachEnd(lines iter.Seq2[*line, error], ends func(keys []string) ([]ledger.End, error), visit func(*line, ledger.End) error) error {
+	var waiting []*line
+	var keys []string
+	settle := func() error {
+		if len(keys) == 0 {
+			return nil
+		}
+		said, err := ends(keys)
+		if err == nil && len(said) != len(keys) {
+			err = errors.New("the store did not say when its keys ended")
+		}
+		for i := 0; err == nil && i < len(said); i++ {
+			err = visit(waiting[i], said[i])
+		}
+		waiting, keys = nil, nil
+		return err
 	}
-	for _, file := range oldestFirst(slices.Collect(maps.Keys(found.index))) {
-		count, damage := shelf.countLines(ctx, shelf.nameOf(file))
-		if lines += count; damage != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", shelf.nameOf(file), damage))
+	for l, err := range lines {
+		if err != nil {
+			return err
+		}
+		if waiting, keys = append(waiting, l), append(keys, l.Key); len(keys) == keysPerLookup {
+			if err := settle(); err != nil {
+				return err
+			}
 		}
 	}
-	return len(found.index), lines, err
+	return settle()
 }
 
 // oldLines decides which lines of a file stay.
 type oldLines struct {
 	*draft
 	ends func(keys []string) ([]ledger.End, error)
-	// waiting are lines that the store did not send, and has yet to be asked about.
-	waiting []*line
-	sum     uint64
+	// has holds the keys whose lines are decided, or are about to be.
+	has map[keyHash]bool
+	sum uint64
 	// These become the file's Lost, Shrunk and Found.
 	lost, shrunk int
 	kept         map[string]ledger.Trade
 }
 
-func (old *oldLines) carryOver(lines iter.Seq2[*line, error]) error {
+// carryOver takes in a day's spares, and then its file if that is there.
+func (old *oldLines) carryOver(ctx context.Context, shelf Shelf, there bool) error {
+	if !there && len(old.spares) == 0 {
+		return nil
+	}
 	notes, err := old.readNotes()
 	if err != nil {
 		return err
 	}
-	has := make(map[keyHash]bool, len(notes))
+	old.has = make(map[keyHash]bool, len(notes))
 	for _, n := range notes {
-		has[n.Key] = true
+		old.has[n.Key] = true
 	}
-	for l, err := range lines {
-		if err != nil {
-			return err
-		}
-		old.sum += xxhash.Sum64(l.text)
-		switch found, adopted := old.found[l.Key]; {
-		case adopted && l.outdoes(found.trade):
-			old.found[l.Key] = foundLine{found.trade, l.text}
-		case !adopted && !has[hashOfKey(l.Key)]:
-			has[hashOfKey(l.Key)], old.waiting = true, append(old.waiting, l)
-		}
-		if len(old.waiting) == keysPerLookup {
-			if err := old.settle(); err != nil {
-				return err
-			}
+	for _, spare := range old.spares {
+		if err := old.takeSpare(shelf.lines(ctx, spare)); err != nil {
+			return fmt.Errorf("its spare %s: %w", spare, err)
 		}
 	}
-	return old.settle()
-}
-
-func (old *oldLines) settle() error {
-	lines, keys := old.waiting, make([]string, len(old.waiting))
-	if old.waiting = nil; len(lines) == 0 {
+	if !there {
 		return nil
 	}
-	for i, l := range lines {
-		keys[i] = l.Key
-	}
-	ends, err := old.ends(keys)
-	if err == nil && len(ends) != len(keys) {
-		err = errors.New("the store did not say when its keys ended")
-	}
-	for i := 0; err == nil && i < len(ends); i++ {
-		switch end := ends[i]; {
-		case end.At == 0:
-			old.lost++
-		case end.Shrunk: // Even on another day, where another history's line has replaced its own. No store can write that again.
-			old.shrunk++
-		case fileOf(end.At, false).day() == old.file.day():
-		case fileOf(end.At, false).day() > old.file.day() && lines[i].outdoes(end.Found):
-			if old.kept == nil {
-				old.kept = map[string]ledger.Trade{}
+	return eachEnd(old.unsent(shelf.lines(ctx, shelf.nameOf(old.file))), old.ends, old.settle)
+}
+
+// unsent returns the lines that the store must be asked about.
+func (old *oldLines) unsent(lines iter.Seq2[*line, error]) iter.Seq2[*line, error] {
+	return func(yield func(*line, error) bool) {
+		for l, err := range lines {
+			if err != nil {
+				yield(nil, err)
+				return
 			}
-			old.kept[keys[i]] = end.Found
-		default:
-			continue
+			old.sum += xxhash.Sum64(l.text)
+			switch found, adopted := old.found[l.Key]; {
+			case adopted && l.outdoes(found.trade):
+				old.found[l.Key] = foundLine{found.trade, l.text}
+			case !adopted && !old.has[hashOfKey(l.Key)]:
+				if old.has[hashOfKey(l.Key)] = true; !yield(l, nil) {
+					return
+				}
+			}
 		}
-		err = old.write(lines[i].text)
 	}
-	return err
+}
+
+func (old *oldLines) settle(l *line, end ledger.End) error {
+	switch {
+	case end.At == 0:
+		old.lost++
+	case end.Shrunk: // Even on another day, where another history's line has replaced its own. No store can write that again.
+		old.shrunk++
+	case fileOf(end.At, false).day() == old.file.day():
+	case fileOf(end.At, false).day() > old.file.day() && l.outdoes(end.Found):
+		if old.kept == nil {
+			old.kept = map[string]ledger.Trade{}
+		}
+		old.kept[l.Key] = end.Found
+	default:
+		return nil
+	}
+	return old.write(l.text)
 }

@@ -37,6 +37,12 @@ func (a *archiver) shrink(ctx context.Context, shelf Shelf, d *draft, size int64
 			orders = append(orders, n.Archived)
 		}
 	}
+	if len(orders) == 0 {
+		return 0, nil
+	}
+	if err := shelf.keepSpare(ctx, d); err != nil {
+		return 0, err
+	}
 	for some := range slices.Chunk(orders, shrunkPerRequest) {
 		if time.Now().After(until) {
 			return count, errPassOver

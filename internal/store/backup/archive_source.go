@@ -79,10 +79,7 @@ func offerDays(view ledger.Disk, r *dayRequest, generation uint64, pace func(byt
 		}
 	}
 	changed := slices.DeleteFunc(slices.Collect(maps.Keys(digests)), func(f dayFile) bool { return digests[f] == r.Digests[f] })
-	offer := &dayOffer{Digests: map[dayFile]uint64{}, More: len(changed) > filesPerPass, Shrunk: map[dayFile]int{}}
-	for _, day := range ledger.ShrunkDays(view) {
-		offer.Shrunk[fileOf(day.Dawn, day.Carriers)] = day.Count
-	}
+	offer := &dayOffer{Digests: map[dayFile]uint64{}, More: len(changed) > filesPerPass, Shrunk: shrunkIn(view)}
 	waits := func(f dayFile) bool { return offer.More && f.day() >= changed[filesPerPass].day() }
 	for _, files := range [][]dayFile{oldestFirst(changed), r.Again, oldestFirst(slices.Collect(maps.Keys(due)))[:min(len(due), filesPerPass)]} {
 		for _, file := range files {
@@ -92,6 +89,14 @@ func offerDays(view ledger.Disk, r *dayRequest, generation uint64, pace func(byt
 		}
 	}
 	return offer, nil
+}
+
+func shrunkIn(view ledger.Disk) map[dayFile]int {
+	shrunk := map[dayFile]int{}
+	for _, day := range ledger.ShrunkDays(view) {
+		shrunk[fileOf(day.Dawn, day.Carriers)] = day.Count
+	}
+	return shrunk
 }
 
 func sendDays(out *bufio.Writer, view ledger.Disk, r *dayRequest, generation uint64, pace func(bytes int) error) error {

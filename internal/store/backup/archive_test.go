@@ -100,6 +100,11 @@ func (b *books) pass(target Target) (more bool, _ error) {
 	return a.pass(b.Context(), ShelfOf(target, "test", 0), polled{Standing: Standing{Generation: b.generation}}, b.due)
 }
 
+func (b *books) verify(target Target) error {
+	_, _, err := VerifyArchive(b.Context(), ShelfOf(target, "test", 0), b.disk)
+	return err
+}
+
 // days returns the day of each line, by its key. No key may have two.
 func (b *books) days() map[string]int {
 	b.Helper()
@@ -311,7 +316,7 @@ func TestAFlippedBitIsNamedAndNoOrderShrinksOnIt(t *testing.T) {
 	content[len(content)-6]++
 	b.due = b.now()
 	_, passed := b.pass(b.target)
-	_, _, verified := VerifyArchive(t.Context(), ShelfOf(b.target, "test", 0))
+	_, _, verified := VerifyArchive(t.Context(), ShelfOf(b.target, "test", 0), b.disk)
 	expectText(t, passed, name)
 	if expectText(t, verified, name); ledger.ShrunkIn(b.disk) > 0 {
 		t.Error("its order has shrunk")
@@ -352,9 +357,10 @@ func TestAShrunkKeyKeepsALineWhenItsHistoryIsRestoredAfterAnother(t *testing.T) 
 	if _, err := b.pass(b.target); !errors.Is(err, errShort) || b.days()["a"] != 3 {
 		t.Errorf("it says %v, with %v", err, b.days())
 	}
+	must.Do(t, b.verify(b.target))
 }
 
-// Bug 711.
+// Bugs 711 and 904.
 func TestAnArchiveThatLacksShrunkOrdersSaysSoUntilItIsMendedOrWaived(t *testing.T) {
 	const day = "cluster-test/shard-0/orders/2027-01-02"
 	for name, harm := range map[string]func(objects, older map[string]kept){
@@ -373,10 +379,12 @@ func TestAnArchiveThatLacksShrunkOrdersSaysSoUntilItIsMendedOrWaived(t *testing.
 		for _, mend := range []func(){func() { maps.Copy(b.target.objects, whole) }, func() { b.target.objects[day+waivedSuffix] = kept{} }} {
 			harm(b.target.objects, older)
 			for range 2 {
+				expectText(t, b.verify(b.target), "2 in "+day)
 				_, err := b.pass(b.target)
 				expectText(t, err, "2 in "+day)
 			}
 			mend()
+			must.Do(t, b.verify(b.target))
 			if _, err := b.pass(b.target); err != nil {
 				t.Errorf("%s: it still says %v", name, err)
 			}

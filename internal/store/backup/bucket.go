@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -43,6 +44,7 @@ type bucket struct {
 	reading bool
 	// silence, unless zero, replaces downloadSilence.
 	silence time.Duration
+	repeats atomic.Uint64
 }
 
 // signed gives an error where the library would go on without credentials.
@@ -135,12 +137,21 @@ func (b *bucket) Put(ctx context.Context, name string, content *io.SectionReader
 		if err := b.put(ctx, name, content, patience); !errors.Is(err, errSilent) || patience >= buffered/leastRate {
 			return err
 		}
+		b.repeats.Add(1)
 	}
 }
 
+func (b *bucket) Repeats() uint64 { return b.repeats.Load() }
+
 func (b *bucket) put(ctx context.Context, name string, content *io.SectionReader, patience time.Duration) error {
 	ctx, alarm := withAlarm(ctx, patience)
-	progress := alarm.watch(readerFunc(func(sent []byte) (int, error) { return len(sent), nil }), patience)
+	var total atomic.Int64
+	progress := alarm.watch(readerFunc(func(sent []byte) (int, error) {
+		if total.Add(int64(len(sent))) > content.Size() { // The library is trying again.
+			b.repeats.Add(1)
+		}
+		return len(sent), nil
+	}), patience)
 	_, err := b.uploader.PutObject(ctx, b.name, b.prefix+name, io.NewSectionReader(content, 0, content.Size()), content.Size(), minio.PutObjectOptions{SendContentMd5: true, Progress: progress})
 	err = alarm.stop(err)
 	if minio.ToErrorResponse(err).StatusCode/100 == 4 {

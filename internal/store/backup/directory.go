@@ -80,6 +80,8 @@ func (d directory) List(_ context.Context, prefix string) (listed []Stored, err 
 	return listed, err
 }
 
+func (directory) Repeats() uint64 { return 0 }
+
 func (directory) ListingLag() time.Duration { return 0 }
 
 func (d directory) Delete(_ context.Context, name string) error {

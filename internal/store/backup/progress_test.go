@@ -107,7 +107,7 @@ func (w *world) listsLate(folder string) {
 // judge stops a backup for a burst, and starts it again among troubles. It must then catch up, write a base, and prune.
 // With movesOn, the stores drop their logs meanwhile.
 func judge(t *testing.T, seed uint64, movesOn bool, length time.Duration, chosen ...int) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		w := &world{bucket: newFarBucket(), random: rand.New(rand.NewPCG(seed, 0))}
 		w.rig = newRig(t, w.bucket.target())
 		w.stores, w.keep = &farStores{shard: w.shard}, 10*time.Second
@@ -173,7 +173,7 @@ func TestTheBackupGoesOnAmongSeveralTroubles(t *testing.T) {
 }
 
 func TestTheLogsOfABaseThatIsNotListedYetAreKept(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		b := newFarBucket()
 		r := newRig(t, b.target())
 		r.authors, r.keep = nil, 0
@@ -186,7 +186,7 @@ func TestTheLogsOfABaseThatIsNotListedYetAreKept(t *testing.T) {
 }
 
 func TestAnUploadThatStandsStillFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	simulate(t, func(t *testing.T) {
 		b, began := newFarBucket(), time.Now()
 		b.rate = 1
 		if err := b.target().Put(t.Context(), "object", sectionOf(make([]byte, 1000))); err == nil || time.Since(began) > time.Minute {

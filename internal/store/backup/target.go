@@ -17,6 +17,8 @@ import (
 type Target interface {
 	// Put stores an object durably. It appears whole or not at all. It takes as long as it makes progress.
 	Put(ctx context.Context, name string, content *io.SectionReader) error
+	// Repeats rises if a Put sends something again. Its earlier try may land even after it has returned.
+	Repeats() uint64
 	// Get returns fs.ErrNotExist if there is no such object.
 	Get(ctx context.Context, name string) (io.ReadCloser, error)
 	// Size returns fs.ErrNotExist likewise.

@@ -8,10 +8,14 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
+	"testing"
 	"testing/iotest"
+	"testing/synctest"
 	"time"
 
 	"github.com/johannesboyne/gofakes3"
@@ -23,6 +27,12 @@ import (
 )
 
 // These stand in for distant stores and a distant bucket. They open no socket, so they run in simulated time.
+
+// simulate uses one thread. In Go 1.26 the race detector can crash if two threads run a bubble's timers at once.
+func simulate(t *testing.T, test func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, test)
+}
 
 func pause(ctx context.Context, d time.Duration) error {
 	select {
@@ -120,6 +130,9 @@ type farBucket struct {
 	// cut, if it returns a number that is not negative, ends a download there. Such a reply has no length.
 	cut func(name string) int
 
+	// delays, unless nil, is shown each request. If it takes one, the connection is cut, and land carries it out.
+	delays func(r *http.Request, land func()) bool
+
 	mu      sync.Mutex
 	deleted map[*gofakes3.Content]time.Time
 }
@@ -183,7 +196,11 @@ func (b *farBucket) RoundTrip(r *http.Request) (*http.Response, error) {
 	r.Body = io.NopCloser(bytes.NewReader(body))
 	r.Header.Set("Content-Length", fmt.Sprint(len(body)))
 	reply := httptest.NewRecorder()
-	b.handler.ServeHTTP(reply, r)
+	land := func() { b.handler.ServeHTTP(reply, r) }
+	if b.delays != nil && b.delays(r, land) {
+		return nil, syscall.ECONNRESET
+	}
+	land()
 	response := reply.Result()
 	if r.Method == http.MethodGet && r.URL.RawQuery == "" {
 		if at := b.cut(r.URL.Path); at >= 0 {

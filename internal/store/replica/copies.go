@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
@@ -80,6 +81,19 @@ func (d copyDir) setLabel(l *label) error {
 		return err
 	}
 	return errors.Join(renameio.WriteFile(d.labelPath(), text, 0o600, renameio.WithTempDir(string(d))), wal.SyncDir(vfs.Default, string(d)))
+}
+
+func (d copyDir) spentPath() string { return filepath.Join(string(d), "spent") }
+
+// spent is how long the files took to fetch. It is only advice, so it is not synced, and is zero if it cannot be read.
+func (d copyDir) spent() time.Duration {
+	text, _ := os.ReadFile(d.spentPath())
+	spent, _ := time.ParseDuration(string(text))
+	return spent
+}
+
+func (d copyDir) addSpent(more time.Duration) {
+	_ = os.WriteFile(d.spentPath(), []byte((d.spent() + more).String()), 0o600) // See spent.
 }
 
 // remove takes the label first, so that a crash leaves none over half of the files.

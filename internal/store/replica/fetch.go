@@ -141,15 +141,12 @@ func (f *fetcher) standing() (s standing, err error) {
 		f.copyLeft.Store(0)
 		return s, f.dir.remove()
 	}
-	s.begun, s.patient = l.Source, f.stuckSince.IsZero() || time.Since(f.stuckSince) < f.patienceFor(l)
+	s.begun, s.patient = l.Source, f.stuckSince.IsZero() || time.Since(f.stuckSince) < f.patience()
 	return s, nil
 }
 
-// patienceFor is how long to wait for a copy's source: about as long as fetching that part again would take.
-func (f *fetcher) patienceFor(l *label) time.Duration {
-	_, missing := f.dir.missing(l)
-	return f.cfg.absence + time.Duration((l.bytes()-missing)/int64(f.cfg.sendRate))*time.Second
-}
+// patience is how long to wait for a copy's source: about as long as fetching that part again would take.
+func (f *fetcher) patience() time.Duration { return f.cfg.absence + f.dir.spent() }
 
 // survey returns the peers that can be fetched from.
 func (f *fetcher) survey() (sources []source) {
@@ -278,7 +275,12 @@ func (f *fetcher) fetchCopy(s *session) error {
 		return err
 	}
 	for _, p := range pieces {
-		if err := f.receiveFile(s.Conn, f.dir.files(), l.Files[p.File]); err != nil {
+		began, before := time.Now(), f.progress.Load()
+		err := f.receiveFile(s.Conn, f.dir.files(), l.Files[p.File])
+		if f.progress.Load() != before {
+			f.dir.addSpent(time.Since(began))
+		}
+		if err != nil {
 			return err
 		}
 		f.copyLeft.Add(p.From - l.Files[p.File].Size)

@@ -334,6 +334,28 @@ func TestACopyWhoseSourceIsGoneStartsAgainFromAnother(t *testing.T) {
 	s.wantCopies(2.1)
 }
 
+// Bug 889.
+func TestASlowCopyWaitsForItsSourceAsLongAsItHasTaken(t *testing.T) {
+	t.Parallel()
+	const slow = 300 * time.Millisecond
+	s := newStranding(t, 3, 0, nil)
+	s.strandBeyondTheLog()
+	await, release := s.holdAt(stepChunk, 2)
+	s.start(s.away)
+	await()
+	time.Sleep(slow)
+	awaitNext, goOn := s.holdAt(stepChunk, 1)
+	release(errors.New("the link is cut"))
+	awaitNext()
+	cfg := s.away.node.cfg
+	restarted := &fetcher{Node: s.away.node, dir: copyDir(cfg.catchUpPath(fetchedDir))}
+	if patience := restarted.patience(); patience < cfg.absence+slow {
+		t.Errorf("it would wait %s", patience)
+	}
+	goOn(nil)
+	s.wantCopies(2)
+}
+
 func TestAPartThatAPowerCutSpoiltIsFetchedAgain(t *testing.T) {
 	t.Parallel()
 	s := newStranding(t, 3, 0, nil)
