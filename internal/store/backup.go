@@ -27,7 +27,7 @@ func (s *store) serveBackup(ctx context.Context, conn *link.Conn) {
 }
 
 // backupSilence is how long a backup counts as running after a request. It asks every store each second,
-// but only between its steps, and each of those may wait 20 s twice for the target.
+// but until version 9 only between its steps, and each of those may wait 20 s twice for the target.
 const backupSilence = time.Minute
 
 // seenBackup is a request of the backup's, and the version that it was made in. With no version, it is the store's start.

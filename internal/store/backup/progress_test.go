@@ -65,7 +65,7 @@ func (w *world) eachStore(change func(*farStore)) {
 	}
 }
 
-// Each trouble lasts for good. Those of one store spare the leader, so some store always has the whole log.
+// Each trouble lasts for good. Those of one store spare the first, so that always has the whole log.
 var troubles = []struct {
 	name string
 	// movesOn means that the trouble is worst once the stores have dropped their logs.
@@ -83,6 +83,7 @@ var troubles = []struct {
 		s.roundTrip, s.stuckAt = 0, w.upkeep.tip.last
 	}},
 	{"the leader is far", false, func(w *world, _ *farStore) { w.stores.all[0].roundTrip = 800 * time.Millisecond }},
+	{"the stores keep electing", false, func(w *world, _ *farStore) { w.stores.elect = true }},
 	{"every link is slow", false, func(w *world, _ *farStore) { w.eachStore(func(s *farStore) { s.rate = 32 << 10 }) }},
 	{"one link is slow", false, func(_ *world, s *farStore) { s.rate, s.roundTrip = 16<<10, 300*time.Millisecond }},
 	{"every link keeps breaking", false, func(w *world, _ *farStore) { w.eachStore(func(s *farStore) { s.cutAt = 600 << 10 }) }},

@@ -71,10 +71,11 @@ type farStore struct {
 	cutAt                   int64
 }
 
-// farStores share a shard's log. The first leads.
+// farStores share a shard's log. The first leads, unless they keep electing another.
 type farStores struct {
 	*shard
-	all [5]farStore
+	all   [5]farStore
+	elect bool
 }
 
 func (*farStores) names() []string { return []string{"a", "b", "c", "d", "e"} }
@@ -89,6 +90,9 @@ func (s *farStores) ask(ctx context.Context, name string, r request, use func(an
 	s.mu.Lock()
 	own := &shard{generation: s.generation, log: s.log, compacted: s.compacted, leader: "a", reads: map[string]int{}}
 	s.mu.Unlock()
+	if s.elect {
+		own.leader = s.names()[time.Now().Unix()/2%5]
+	}
 	if store.stuckAt > 0 {
 		own.log, own.compacted = own.log[:store.stuckAt], 0
 	}
