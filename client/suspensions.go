@@ -66,8 +66,8 @@ type Stopped struct {
 // SuspensionList is the reply of GET /v1/suspensions.
 type SuspensionList struct {
 	Suspensions []Suspension `json:"suspensions"`
-	// SilentShards did not answer. The counts lack their orders, and the list any suspension that only they have.
-	SilentShards []int `json:"silent_shards,omitzero"`
+	// Silent are the shards that do not answer. The counts lack their orders, and the list any suspension that only they have.
+	Silent []int `json:"silent,omitzero"`
 }
 
 // Rehearsal is when an order's check first passed under its latest suspension.

@@ -4,7 +4,8 @@
 and on a paused chain nothing was checked.
 
 **The design.** A suspension is a rule in the ledger, which `mayStartTry` applies to every try of either route. Setting one changes no order. A due order that it covers stays `queued`, and sleeps in the scheduler.
-It is [sifted](blocked-stops.md) until it passes, and the order records its first failure and its first pass. So it costs at most two changes, and no event.
+A lane checks it until it passes, and the order records its first failure and its first pass. So it costs at most two changes, and no event.
+In version 8 that was a [sift](blocked-stops.md), and a lift went by it. The first three rows below are of that time, and [the second was wrong](a-lift-rests-on-no-check.md).
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
@@ -32,11 +33,11 @@ So the guide now cancels by the other keeper's records alone, and adds the rest 
 
 ## Limits
 
-- A pass is a sift's. It reads conditions as views and no postconditions, and nothing is sifted while a chain is paused or has no working lane.
-- A failing order is sifted every 2 s at best. If it passes only between two sifts, and the other keeper trades it then, it is released, and only its check stands before a second trade.
-- While any suspension stays on a chain, a later `--cancel` also takes the unsigned orders that passed under one which was released.
-- A guarded order that was signed before the suspension, and is `queued` again while its carrier is stuck, is in no count. `--cancel` still cancels it, since it would be due if that carrier failed.
-- Orders are sifted alone, so the rehearsal shows both members of an `oco` set as passing, and nothing that waits `after` another.
-- `suspend list` visits every unsigned order under the leader's lock, and it and `lift` need every shard.
+- Nothing is checked while a chain is paused or has no working lane. A pass says nothing of fees, funds or the policy.
+- A failing order is checked every 2 s at best, so the report can miss a shorter pass. The lift does not go by it.
+- While any suspension stays on a chain, a later `--cancel` also takes the unsigned orders that were due under one which was released.
+- An order that was signed before the suspension finishes. If that try is still open at the lift, and then comes to nothing, it may have another.
+- Orders are checked alone, so the rehearsal shows both members of an `oco` set as passing, and nothing that waits `after` another.
+- `suspend list` visits every unsigned order.
 - A restore brings back the backup's suspensions. The recovery leaves the chain paused.
 - The report needs its suspension in force, and goes through every order ever saved, since no index has the failed ones. With 200,000 stops, of which 10,000 had passed, it took 6.6 s and the counts 36 ms, in one run on a busy host.

@@ -33,15 +33,20 @@ type suspendAddCommand struct {
 	apiFlags
 }
 
+func (c *suspendAddCommand) Validate() error {
+	if c.Prefix != nil && *c.Prefix == "" {
+		return errors.New("--prefix is empty; leave it out to cover every key")
+	}
+	return nil
+}
+
 func (c *suspendAddCommand) Run(ctx context.Context) error {
 	input := client.SuspendInput{Name: c.Name, ChainID: c.ChainID, Contract: (*common.Address)(c.Contract), Ahead: c.Ahead}
 	if c.Function != nil && !c.Function.Any {
 		input.Function = fmt.Sprintf("%#x", c.Function.Bytes)
 	}
 	if c.Prefix != nil {
-		if input.Prefix = *c.Prefix; input.Prefix == "" {
-			return errors.New("--prefix is empty; leave it out to cover every key")
-		}
+		input.Prefix = *c.Prefix
 	}
 	return askAPI(ctx, &c.apiFlags, tables.Suspensions, func(ctx context.Context, api *client.Client) (*client.SuspensionList, error) {
 		return api.Suspend(ctx, input)
@@ -63,10 +68,10 @@ func (c *suspendListCommand) Run(ctx context.Context) error {
 
 // lacksShard returns nil if every shard is in a list.
 func lacksShard(list *client.SuspensionList) error {
-	if len(list.SilentShards) == 0 {
+	if len(list.Silent) == 0 {
 		return nil
 	}
-	return undecided("shard %d does not answer, so its suspensions and its orders are left out", list.SilentShards[0])
+	return undecided("shard %d does not answer, so its suspensions and its orders are left out", list.Silent[0])
 }
 
 var errNoSuspension = errors.New("there is no suspension")
@@ -136,7 +141,7 @@ func (c *suspendLiftCommand) lift(ctx context.Context, api *client.Client, list 
 	if c.Cancel {
 		input.Orders = client.LiftCancels
 	}
-	for nameSettings(&input, list); len(list.SilentShards) > 0; nameSettings(&input, list) {
+	for nameSettings(&input, list); len(list.Silent) > 0; nameSettings(&input, list) {
 		briefly, cancel := context.WithTimeout(ctx, partialLift)
 		_, err := api.Lift(briefly, input)
 		if cancel(); !isUndecided(err) {
@@ -144,7 +149,7 @@ func (c *suspendLiftCommand) lift(ctx context.Context, api *client.Client, list 
 		}
 		again, unread := api.Suspensions(ctx)
 		if unread != nil {
-			return fmt.Errorf("shard %d does not answer, and may keep the suspension: run this again once it is back: %w", list.SilentShards[0], err)
+			return fmt.Errorf("shard %d does not answer, and may keep the suspension: run this again once it is back: %w", list.Silent[0], err)
 		}
 		list = again
 	}

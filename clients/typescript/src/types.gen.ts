@@ -1669,7 +1669,7 @@ export interface SuspendInput {
 export interface SuspensionList {
   suspensions: Suspension[];
   /**
-   * `silentShards` did not answer. The counts lack their orders, and the list any suspension that only they have.
+   * `silent` are the shards that do not answer. The counts lack their orders, and the list any suspension that only they have.
    */
-  silentShards?: number[];
+  silent?: number[];
 }

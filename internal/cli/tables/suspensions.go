@@ -35,12 +35,13 @@ func (t table) suspensions(all []client.Suspension) {
 }
 
 func counted(n *client.Stopped) []string {
+	due := n.WouldHaveGone + n.Failing // An executor of version 8 gives no Due.
 	notes := []string{fmt.Sprintf("of %d unsigned, %d have been due (%d passed a check, %d only failed theirs, %d have no verdict)",
-		n.Covered, n.Due, n.Passed, n.Failing, n.WouldHaveGone-n.Passed)}
+		n.Covered, due, n.Passed, n.Failing, n.WouldHaveGone-n.Passed)}
 	if n.Runs > 0 {
 		notes = append(notes, fmt.Sprintf("%d of those are watches' runs, which go on after any lift", n.Runs))
 	}
-	notes = append(notes, fmt.Sprintf("--cancel takes %d", n.Due-n.Runs))
+	notes = append(notes, fmt.Sprintf("--cancel takes %d", due-n.Runs))
 	if n.Dependents > 0 {
 		notes = append(notes, fmt.Sprintf("%d more are after those, and would fail with them", n.Dependents))
 	}

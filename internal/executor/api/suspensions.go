@@ -197,7 +197,7 @@ func (s *server) suspensions(x *exchange) *client.Problem {
 	}
 	for shard, refusal := range refusals {
 		if refusal != nil {
-			list.SilentShards = append(list.SilentShards, shard)
+			list.Silent = append(list.Silent, shard)
 		}
 	}
 	x.sendValue(list)

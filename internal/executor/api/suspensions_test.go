@@ -97,7 +97,7 @@ func TestTheShardsThatAnswerListTheirSuspensionsAndAnEmptyListIsEveryShardsWord(
 	r.expect("GET /v1/suspensions", "", http.StatusServiceUnavailable, client.CodeUnavailable)
 	standing.Store(true)
 	list := as[client.SuspensionList](t, r.expect("GET /v1/suspensions", "", http.StatusOK, ""))
-	if s := list.Suspensions[0]; !slices.Equal(list.SilentShards, []int{1}) || !slices.Equal(s.SetIn, []uint64{7, 0}) || s.Stopped.Due != 3 {
+	if s := list.Suspensions[0]; !slices.Equal(list.Silent, []int{1}) || !slices.Equal(s.SetIn, []uint64{7, 0}) || s.Stopped.Due != 3 {
 		t.Errorf("got %+v", list)
 	}
 }

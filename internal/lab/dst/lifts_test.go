@@ -213,8 +213,9 @@ func TestOneWrongEndpointSwaysNeitherARehearsalNorALift(t *testing.T) {
 func TestARehearsalGoesOnAfterATriggerHasRevertedAndItsLaneHasMoved(t *testing.T) {
 	bothRoutes(t, func(w *world, c *modelChain) {
 		w.suspend(order.Suspension{Name: "all", ChainID: c.ID})
-		stop := w.atPrice(c, 1)
-		stop.Trigger = condition(readPrice, whileOpen, order.Lte, 5)
+		w.movePrice(c, 3)
+		stop := w.newOrder(c, 0)
+		stop.Trigger, stop.Preconditions = condition(readPrice, whileOpen, order.Lte, 5), []order.Condition{*priceIs(order.Lte, 1)}
 		w.submit(stop)
 		w.await("its failure", func() bool { return w.stopped().Failing == 1 })
 		w.movePrice(c, -1)

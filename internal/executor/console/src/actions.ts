@@ -81,10 +81,10 @@ export function covered({ contract, selector, prefix }: Suspension): Child[] {
 
 /** The counts visit every unsigned order, so they are read once, and only when someone asks. */
 async function askLift(name: string, admin: boolean): Promise<Question> {
-  const { suspensions, silentShards = [] } = await read<SuspensionList>("suspensions");
+  const { suspensions, silent: shards = [] } = await read<SuspensionList>("suspensions");
   const named = suspensions.filter((s) => s.name === name);
   const [first] = named;
-  const silent = silentShards.length > 0 && `Shard ${silentShards.join(" and ")} did not answer.`;
+  const silent = shards.length > 0 && `Shard ${shards.join(" and ")} did not answer.`;
   if (!first) throw new Error(silent || `There is no suspension named ${name} any more.`);
   const counts = named.map((s) => {
     const { covered: all = 0, due = 0, passed = 0, runs = 0, failing = 0, dependents = 0 } = s.stopped ?? {};
