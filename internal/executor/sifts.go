@@ -22,7 +22,7 @@ func (e *executor) sift(shard int, ask *wire.Sift) {
 		kind = quota.Check
 	}
 	e.tasks.Go(func() {
-		ctx, cancel := context.WithTimeout(quota.With(f.source.lease, kind), follow.SiftTimeout)
+		ctx, cancel := context.WithTimeout(quota.With(f.source.lease, kind), wire.SiftTimeout)
 		defer cancel()
 		var at order.BlockRef
 		if head, current := f.chain.Current(); current {

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -26,12 +27,6 @@ type Sift struct {
 	At order.BlockRef
 }
 
-// SiftCalls is about how many calls a sift of so many orders takes, with its canaries.
-func SiftCalls(orders int) int {
-	const ofConditions, ordersInCall = 2, 200
-	return ofConditions + min(orders, 1) + (orders+ordersInCall-1)/ordersInCall
-}
-
 // SiftProbe is a condition's call.
 type SiftProbe struct {
 	Probe order.Probe
@@ -55,6 +50,11 @@ type Sifted struct {
 	Orders                []Sifting
 }
 
+// Told reports whether it has any answer.
+func (s *Sifted) Told() bool {
+	return slices.ContainsFunc(s.Probes, Glimpse.Told) || slices.ContainsFunc(s.Orders, func(found Sifting) bool { return found.Outcome != SiftUnknown })
+}
+
 // Glimpse is what one endpoint gave for a condition's call.
 type Glimpse struct {
 	// Valued is false if it gave no Value. Reverted means that the call then reverted with a reason.
@@ -63,6 +63,9 @@ type Glimpse struct {
 	// Behind means that it read an earlier block.
 	Behind bool
 }
+
+// Told reports whether it is an answer.
+func (g Glimpse) Told() bool { return g.Valued || g.Reverted }
 
 // SiftOutcome is what a sift found of an order.
 type SiftOutcome uint8

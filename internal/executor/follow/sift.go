@@ -3,16 +3,12 @@ package follow
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
-
-// SiftTimeout bounds all the reads of a sift.
-const SiftTimeout = 4 * time.Second
 
 // sifter reads one block for a sift.
 type sifter struct {

@@ -38,19 +38,22 @@ func (w *world) replaceLeader() {
 	w.await("a leader", func() bool { return w.leader() != nil })
 }
 
+func (w *world) anyIsBlocked(stops []*order.Spec) bool {
+	return slices.ContainsFunc(stops, func(s *order.Spec) bool { return w.order(s).Blocked() })
+}
+
 // Bug 849.
 func TestASiftMakesTheUpdatesOfACarrier(t *testing.T) {
 	for name, inCall := range map[string]bool{"a limit in the call": true, "a limit in a view": false} {
 		throughGuard(t, name, func(w *world, c *modelChain) {
 			c.price = 2 * lowPrice
-			stops := w.fedLimits(c, 5, inCall)
+			stops := w.fedLimits(c, 200, inCall)
 			w.run(3 * time.Second)
 			w.replaceLeader()
 			w.run(8 * time.Second)
-			checks := w.counts["carriers simulated"]
 			c.source.mark = lowMark
-			wakeJudge{}.watch(w, c, stops, 4*time.Second, 2*time.Second)
-			require(w.counts["carriers simulated"] > checks, "they have had no check")
+			w.run(1500 * time.Millisecond)
+			require(!w.anyIsBlocked(stops), "some are still blocked")
 			w.confirms(stops...)
 		})
 	}
@@ -98,7 +101,7 @@ func TestBlockedStopsSeeTheirConditionAfterAFalseHead(t *testing.T) {
 		w.run(10 * time.Second)
 		c.price = 1
 		w.run(2 * time.Second)
-		require(!slices.ContainsFunc(stops, func(s *order.Spec) bool { return w.order(s).Blocked() }), "some are still blocked")
+		require(!w.anyIsBlocked(stops), "some are still blocked")
 		w.confirms(stops...)
 	})
 }
@@ -110,7 +113,6 @@ func TestNoEndpointSecondsItsOwnPass(t *testing.T) {
 		stops := w.gappedStops(c, 20)
 		w.run(5 * time.Second)
 		versions := len(w.checker.record(stops[0].Key).versions)
-		c.price = 0
 		for _, n := range c.nodes {
 			n.tell(successes)
 			w.run(15 * time.Second)
@@ -119,4 +121,77 @@ func TestNoEndpointSecondsItsOwnPass(t *testing.T) {
 		}
 		require(len(w.checker.record(stops[0].Key).versions) == versions, "one endpoint's word has woken a stop")
 	})
+}
+
+// Bug 876.
+func TestAStopThatAPreconditionBlocksRestsOnceItsTriggerIsLongFalse(t *testing.T) {
+	onBothRoutes(t, func(w *world, c *modelChain) {
+		stop := w.newOrder(c, 0)
+		stop.Trigger, stop.Preconditions = priceIs(order.Gte, 0), []order.Condition{*condition(readPosition, 1, order.Ne, 0)}
+		w.submit(stop)
+		w.run(2 * time.Second)
+		w.replaceLeader()
+		w.run(2 * time.Second)
+		require(w.order(stop).Blocked(), "it is not blocked")
+		c.price = -1
+		w.run(12 * time.Second)
+		require(!w.order(stop).Blocked(), "it is still blocked")
+		c.price = 0
+		opening := w.newOrder(c, 1)
+		w.submit(opening)
+		w.confirms(opening, stop)
+	})
+}
+
+// wakeStopsAmidTroubles draws together whatever has misled a sift or slowed it. A few stops can run now and then, behind a book that never can.
+func (w *world) wakeStopsAmidTroubles() {
+	w.keys = pick(w, 1, maxKeys, maxKeys)
+	w.addChain(publicPool, pick(w, 250*time.Millisecond, time.Second), 3, true)
+	c, judge, isFed := w.chains[0], wakeJudge{}, w.policy.Guard == guard && w.chance(0.5)
+	if keeper := w.rand.IntN(w.keys); w.chance(0.5) {
+		for key := range w.keys {
+			c.denied[key] = key != keeper
+		}
+	}
+	c.price, c.rehearsalTime = 2*lowPrice, pick(w, 0, 0, 12*time.Millisecond)
+	c.finality = pick(w, c.finality, uint64(2*time.Minute/c.BlockTime))
+	w.found()
+	var stops []*order.Spec
+	for i := range pick(w, 10, 400) {
+		stop := w.staleStop(c, 40)
+		if i%100 >= 95 || i < 5 {
+			stop = w.staleStop(c, lowPrice)
+			stops = append(stops, stop)
+		}
+		if isFed {
+			stop.Trigger.Probe.Append = &order.Feed{Source: "prices", ID: pick(w, "a", "b")}
+		}
+		w.submit(stop)
+	}
+	w.run(20 * time.Second)
+	for _, n := range c.nodes {
+		n.slowBy(pick(w, 0, 0, 100*time.Millisecond))
+	}
+	liar := c.anyNode()
+	for range 3 {
+		if liar.tell(pick(w, "", falseHead)); w.chance(0.3) {
+			w.replaceLeader()
+		}
+		w.run(w.upTo(3 * time.Second))
+		if isFed {
+			c.source.mark = pick(w, "", lowMark)
+		} else {
+			c.price = pick[int64](w, 2*lowPrice, lowPrice, 0)
+		}
+		judge.watch(w, c, stops, pick(w, time.Second, wakeLimit+time.Second), wakeLimit)
+	}
+	liar.tell("")
+	c.finality, c.rehearsalTime, c.source.mark, c.price = finalityBlocks, 0, "", 60
+	w.settle()
+}
+
+func TestBlockedStopsRunOnceTheyCanAmidTroubles(t *testing.T) {
+	for name, story := range map[string]func(*world){"plain": (*world).wakeStopsAmidTroubles, "guarded": withGuard((*world).wakeStopsAmidTroubles)} {
+		t.Run(name, func(t *testing.T) { sweep(t, *seedCount/40, story) })
+	}
 }

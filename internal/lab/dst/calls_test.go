@@ -19,7 +19,9 @@ type callFaults struct {
 	unreadable bool
 	// refusesCode means that a trade reverts for a sender that has code, as each has in a sift.
 	refusesCode bool
-	source      source
+	// rehearsalTime is what a node takes for each trade in a sift.
+	rehearsalTime time.Duration
+	source        source
 }
 
 var verdictFaults = []fault{

@@ -3,6 +3,7 @@ package dst
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -50,21 +51,37 @@ func (s sifter) Read(_ context.Context, at order.BlockRef, queries []chain.Query
 	if s.kind = quota.Sweep; s.ask.OfQueue {
 		s.kind = quota.Check
 	}
-	s.read(endpoint.Watch, at, whole, follow.SiftTimeout, func(told []chain.Answer) {
+	s.read(endpoint.Watch, at, whole, wire.SiftTimeout, func(told []chain.Answer) {
 		answers, done = told, true
 		s.wake()
 	})
 	s.await(func() bool { return done })
+	if !s.rehearsesInTime(whole) {
+		return merge(make([]chain.Answer, len(whole)))
+	}
 	for i, q := range whole {
 		switch {
 		case q.From == common.Address{} || answers[i].Status == chain.Unknown:
 		case s.chain.unreadable:
 			answers[i] = chain.Answer{Detail: "contract not allowed"}
 		case s.chain.blocks[at.Hash].denies(cmp.Or(q.Guard, q.From)):
-			answers[i] = chain.Answer{Status: chain.Reverted, Detail: "not a keeper"}
+			answers[i] = chain.Answer{Status: chain.Reverted, Detail: "not a keeper", RevertData: "role"}
 		case s.chain.refusesCode:
 			answers[i] = chain.Answer{Status: chain.Reverted, Detail: "reverted"}
 		}
 	}
 	return merge(answers)
+}
+
+// rehearsesInTime waits for as long as a node runs the trades among some queries, or until the sift gives up.
+func (s sifter) rehearsesInTime(queries []chain.Query) bool {
+	takes, over := time.Duration(count(queries, func(q chain.Query) bool { return q.Simulates() }))*s.chain.rehearsalTime, false
+	if takes > 0 {
+		s.after(min(takes, wire.SiftTimeout), func() {
+			over = true
+			s.wake()
+		})
+		s.await(func() bool { return over })
+	}
+	return takes < wire.SiftTimeout
 }

@@ -25,6 +25,8 @@ type Book struct {
 	ranked     *btree.BTreeG[*probe]
 	probeRound ring[*probe]
 	gates      *btree.BTreeG[gate]
+	// opening has the calls whose newest value has yet to open all that it does.
+	opening []*probe
 	// loose holds the stops that wait on no call. hopeful holds those that will likely pass, and takes no turns.
 	loose   [classes]*pile
 	hopeful *pile
@@ -40,9 +42,11 @@ type Book struct {
 	waking []*stop
 	// numbered counts the probes that there have been.
 	numbered uint64
+	// wall is the time of the last sift's answer.
+	wall order.Time
 
 	sifts
-	checkAt time.Duration
+	checks
 }
 
 // New returns an empty Book.
@@ -69,7 +73,17 @@ type stop struct {
 	since order.Time
 	pile  *pile
 	seat  seat
-	gate  gate
+	// exit is set beside the gate of a precondition. It opens when the trigger turns false, or true again.
+	gate, exit gate
+	// line is nil unless it has a claim to a check. It had its last at checkedAt, and if it is proven, passed that on the block passedOn.
+	line      *line
+	inLine    seat
+	checkedAt time.Duration
+	passedOn  uint64
+	// fired stands for its trigger's value when a sift last saw it revert, or is zero.
+	fired uint64
+	// gated is its standing at the gate of a precondition, while its trigger holds.
+	gated standing
 	// class is small for the first stops of a tag.
 	class uint8
 	// misses counts its sifts in a row that found nothing.
@@ -149,6 +163,7 @@ func (b *Book) remove(s *stop) {
 		delete(b.ofTag, tag)
 	}
 	b.lift(s)
+	b.dequeue(s)
 	b.acquit(s)
 	delete(b.stops, s.order.ID)
 }

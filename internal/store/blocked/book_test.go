@@ -3,6 +3,7 @@ package blocked
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,8 +27,13 @@ type rig struct {
 	values map[uint32]int64
 	// halted makes every call revert. misreads makes them do so in sifts alone, and misleads in checks alone.
 	halted, misreads, misleads bool
-	orders                     []*order.Order
-	pending                    []*Sift
+	// echoes makes them revert in sifts alone, just as they do below their price.
+	echoes bool
+	// keeper, unless zero, is one more than the place of the only address that may call. Each order takes stopTime of a sift.
+	keeper   int
+	stopTime time.Duration
+	orders   []*order.Order
+	pending  []*Sift
 	// sifts, checks, the calls of both and writes are what it has cost.
 	sifts, calls, checks, writes int
 	wokenAt                      map[order.ID]time.Duration
@@ -89,26 +95,41 @@ func (r *rig) answer(f *Sift) *wire.Sifted {
 	for i := range f.Probes {
 		answer.Probes = append(answer.Probes, r.glimpse(&f.Probes[i].Probe))
 	}
-	for _, spec := range f.Orders {
-		answer.Orders = append(answer.Orders, r.find(spec, r.misreads))
+	for i, spec := range f.Orders {
+		found := r.find(spec, r.misreads || r.echoes)
+		if from := f.From[i]; r.keeper != 0 && from != r.keeper-1 && (from != AnySender || f.Turn%r.pace.Senders != r.keeper-1) {
+			found.Outcome, found.Failure = wire.SiftReverts, order.Failure{Reason: order.SimulationReverted, RevertData: "role"}
+		}
+		answer.Orders = append(answer.Orders, found)
+	}
+	if r.timeOf(f) >= wire.SiftTimeout {
+		return &wire.Sifted{}
 	}
 	return answer
+}
+
+func (r *rig) timeOf(f *Sift) time.Duration {
+	return min(siftTime+time.Duration(len(f.Orders))*r.stopTime, wire.SiftTimeout)
 }
 
 func (r *rig) run(span time.Duration) {
 	for end := r.pace.Now + span; r.pace.Now < end; r.pace.Now += step {
 		r.pace.Block = uint64(r.pace.Now / blockTime)
-		for ; len(r.pending) > 0 && r.pace.Now >= r.pending[0].askedAt+siftTime; r.pending = r.pending[1:] {
-			r.Take(r.pending[0], r.answer(r.pending[0]), r.pace.Now, r.wall())
-		}
+		r.pending = slices.DeleteFunc(r.pending, func(f *Sift) bool {
+			over := r.pace.Now >= f.askedAt+r.timeOf(f)
+			if over {
+				r.Take(f, r.answer(f), r.pace.Now, r.wall())
+			}
+			return over
+		})
 		for f := r.Next(r.pace); f != nil; f = r.Next(r.pace) {
-			r.pending, r.sifts, r.calls = append(r.pending, f), r.sifts+1, r.calls+wire.SiftCalls(len(f.Orders))
+			r.pending, r.sifts, r.calls = append(r.pending, f), r.sifts+1, r.calls+f.calls()
 		}
 		checked := r.ToCheck(r.pace)
 		r.calls += callsFor(len(checked))
 		for _, o := range checked {
 			r.checks++
-			r.Checked(&wire.Verdict{Order: o.ID, Failure: r.find(o.Spec, r.misleads).Failure})
+			r.Checked(&wire.Verdict{Order: o.ID, Block: r.pace.Block, Failure: r.find(o.Spec, r.misleads).Failure})
 		}
 		woken, _ := r.Waking(len(r.orders))
 		for _, o := range woken {
@@ -159,7 +180,7 @@ func TestTheCostOfBlockedStopsDoesNotGrowWithTime(t *testing.T) {
 			for minute := range 2 {
 				r.sifts, r.checks = 0, 0
 				r.wander(time.Minute)
-				if most := int(time.Minute/owedGap + time.Minute/siftTime + time.Minute/blockTime); r.sifts > most || r.checks > 60 || r.writes > 0 {
+				if most := int(time.Minute/owedGap + time.Minute/siftTime + time.Minute/blockTime); r.sifts > most || r.checks > 60*mostChecks || r.writes > 0 {
 					t.Errorf("minute %d took %d sifts, %d checks and %d writes", minute, r.sifts, r.checks, r.writes)
 				}
 			}
@@ -277,7 +298,7 @@ func TestStopsThatOnlyTheirChecksFailAreWokenOnce(t *testing.T) {
 		t.Errorf("they were woken %d times", r.writes)
 	}
 	r.misleads = false
-	if r.run(opaqueRound + 2*time.Second); r.Len() > 0 {
+	if r.run(recheckGap + 2*time.Second); r.Len() > 0 {
 		t.Errorf("%d are still blocked", r.Len())
 	}
 }
@@ -300,23 +321,25 @@ func TestStopsWhoseSiftsRevertAsNoCheckHasAreSoonChecked(t *testing.T) {
 	mended := r.block("t", 100)
 	r.wander(20 * time.Second)
 	r.values[0] = 100
-	if r.run(opaqueRound + 2*time.Second); r.wokenAt[mended.ID] == 0 {
+	if r.run(recheckGap + 2*time.Second); r.wokenAt[mended.ID] == 0 {
 		t.Error("it is still blocked")
 	}
 }
 
 func TestStopsThatComeToRevertInAnotherWayGetFewChecksAgain(t *testing.T) {
+	const stops = 500
 	r := newRig()
 	r.halted = true
-	for range 5000 {
+	for range stops {
 		r.block("t", 500)
 	}
 	r.wander(10 * time.Second)
 	r.halted = false
 	r.wander(20 * time.Second)
+	r.run(2 * time.Minute)
 	r.checks = 0
-	if r.wander(time.Minute); r.checks > 60 || r.writes > 0 {
-		t.Errorf("a minute took %d checks and %d writes", r.checks, r.writes)
+	if r.run(10 * time.Minute); r.checks > 11*stops || r.writes > 0 {
+		t.Errorf("ten minutes took %d checks and %d writes", r.checks, r.writes)
 	}
 }
 

@@ -51,7 +51,18 @@ type called struct {
 	causes   int
 	signedAt order.Time
 	// manners are the latest in which checks outside the queue have failed.
-	manners []string
+	manners manners
+	senders senders
+}
+
+// manners holds the latest few.
+type manners []string
+
+func (m *manners) add(manner string) {
+	const most = 16
+	if !slices.Contains(*m, manner) {
+		*m = append((*m)[max(len(*m)+1-most, 0):], manner)
+	}
 }
 
 func functionOf(spec *order.Spec) function {
@@ -83,9 +94,9 @@ type cause struct {
 	// checked is where its round of checks has come to, or nil between two. The next may begin at roundAt.
 	checked *stop
 	roundAt time.Duration
-	// misread counts its stops in a row that have passed a check and failed a sift. All were last made due at stirredAt.
-	misread   int
-	stirredAt time.Duration
+	// misread counts its stops in a row that have passed a check and failed a sift, the last at misreadAt. All were last made due at stirredAt.
+	misread              int
+	misreadAt, stirredAt time.Duration
 }
 
 func (s *stop) older(u *stop) bool {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -20,9 +21,9 @@ type probe struct {
 	name   probeName
 	number uint64
 	seat   seat
-	// weight sums up the stops that wait on it.
-	weight int
-	piles  []*pile
+	// users counts the stops that wait on it, and weight sums them up.
+	users, weight int
+	piles         []*pile
 	// last is its newest value, as of block. moves means that it has had another.
 	last  wire.Glimpse
 	block uint64
@@ -57,8 +58,8 @@ func (p *probe) outranks(q *probe) bool {
 	return cmp.Or(q.rank()-p.rank(), cmp.Compare(p.number, q.number)) < 0
 }
 
-// use returns the probe of a stop's condition, with that stop's weight added.
-func (b *Book) use(s *stop, c *order.Condition) *probe {
+// use returns the probe of a stop's condition, with a weight added.
+func (b *Book) use(s *stop, c *order.Condition, weight int) *probe {
 	call := wire.SiftProbe{Probe: c.Probe, Updated: s.order.Spec.Guarded && c.Probe.Append != nil, Behind: s.order.Spec.UpdatedFeeds()}
 	name := probeName{call.Probe.Digest(), order.NameOfFeeds(call.Behind)}
 	p := b.probes[name]
@@ -68,14 +69,14 @@ func (b *Book) use(s *stop, c *order.Condition) *probe {
 		b.probes[name], p.seat = p, b.probeRound.add(p, false)
 	}
 	b.ranked.Delete(p)
-	p.weight += weightOf(s, c)
+	p.users, p.weight = p.users+1, p.weight+weight
 	b.ranked.Set(p)
 	return p
 }
 
 func (b *Book) release(p *probe, weight int) {
 	b.ranked.Delete(p)
-	if p.weight -= weight; p.weight > 0 {
+	if p.users, p.weight = p.users-1, p.weight-weight; p.users > 0 {
 		b.ranked.Set(p)
 		return
 	}
@@ -88,7 +89,7 @@ func (b *Book) saw(p *probe, seen wire.Glimpse, block uint64) (news bool) {
 	if seen.Behind {
 		block--
 	}
-	if !seen.Valued && !seen.Reverted || p.weight == 0 || block < p.block {
+	if !seen.Told() || p.users == 0 || block < p.block {
 		return false
 	}
 	news = p.last.Valued != seen.Valued || p.last.Value != seen.Value
@@ -106,76 +107,6 @@ func (b *Book) saw(p *probe, seen wire.Glimpse, block uint64) (news bool) {
 	return news
 }
 
-// gate is a stop's false condition.
-type gate struct {
-	probe *probe
-	*order.Condition
-	id   order.ID
-	stop *stop
-}
-
-// before keeps together the gates of one comparison, with those first that open first.
-func (g gate) before(h gate) bool {
-	if g.probe != h.probe {
-		return g.probe.number < h.probe.number
-	}
-	if g.Condition == nil || h.Condition == nil {
-		return g.Condition == nil && h.Condition != nil
-	}
-	if g.comparison() != h.comparison() {
-		return g.comparison() < h.comparison()
-	}
-	byBound := order.Compare(&g.Value, &h.Value, g.Signed)
-	if g.Op == order.Lt || g.Op == order.Lte {
-		byBound = -byBound
-	}
-	return cmp.Or(byBound, cmp.Compare(g.id, h.id)) < 0
-}
-
-func (g gate) comparison() int {
-	if g.Signed {
-		return 2*int(g.Op) + 1
-	}
-	return 2 * int(g.Op)
-}
-
-// open makes hopeful the stops whose gates a probe's newest value opens.
-func (b *Book) open(p *probe) {
-	var opened []*stop
-	for from, more := (gate{probe: p}), p.last.Valued; more; {
-		more = false
-		b.gates.Ascend(from, func(g gate) bool {
-			if g.probe != p {
-				return false
-			}
-			if g.Holds(&p.last.Value) {
-				opened = append(opened, g.stop)
-				return true
-			}
-			from, more = g.pastItsLike(), true
-			return false
-		})
-	}
-	for _, s := range opened {
-		b.put(s, b.hopeful, true)
-	}
-}
-
-// pastItsLike returns a place past all the gates that are shut if this one is.
-func (g gate) pastItsLike() gate {
-	last := order.Condition{Op: g.Op, Signed: g.Signed, Value: g.Value}
-	if g.Op != order.Eq && g.Op != order.Ne {
-		last.Value.SetAllOne()
-		if g.Signed {
-			last.Value.Rsh(&last.Value, 1)
-		}
-		if g.Op == order.Lt || g.Op == order.Lte {
-			last.Value.Not(&last.Value)
-		}
-	}
-	return gate{probe: g.probe, Condition: &last, id: ^order.ID(0)}
-}
-
 // pile holds stops of one class. If it has a probe, that is their trigger's, and they revert for its cause.
 type pile struct {
 	ring[*stop]
@@ -186,6 +117,8 @@ type pile struct {
 	listed, turn seat
 	// left is how many more it gives before the next pile of its class has the turn.
 	left int
+	// moved has those that have been sifted on a new value since their last check.
+	moved line
 }
 
 func (b *Book) newPile(p *probe, c *cause, class int) *pile {
@@ -197,6 +130,15 @@ func (b *Book) newPile(p *probe, c *cause, class int) *pile {
 func (b *Book) oweAll(p *pile) {
 	p.oweAll()
 	b.noteOwed(p)
+}
+
+// oweWhere makes the piles of some causes due.
+func (b *Book) oweWhere(is func(*cause) bool) {
+	for p := range b.piles.all {
+		if p.cause != nil && is(p.cause) {
+			b.oweAll(p)
+		}
+	}
 }
 
 func (b *Book) noteOwed(p *pile) {
@@ -257,7 +199,14 @@ func (b *Book) lift(s *stop) {
 		b.gates.Delete(s.gate)
 		b.release(p, weightOf(s, s.gate.Condition))
 	}
+	if p := s.exit.probe; p != nil {
+		b.gates.Delete(s.exit)
+		b.release(p, 0)
+	}
 	if from := s.pile; from != nil {
+		if s.line == &from.moved {
+			b.dequeue(s)
+		}
 		from.remove(s.seat)
 		b.noteOwed(from)
 		if p := from.probe; p != nil {
@@ -268,25 +217,14 @@ func (b *Book) lift(s *stop) {
 			b.release(p, triggerWeight)
 		}
 	}
-	s.gate, s.pile, s.seat = gate{}, nil, nil
-}
-
-// putAtGate moves a stop to the gate of a condition that was false at a block. A newer value may open that at once.
-func (b *Book) putAtGate(s *stop, c *order.Condition, seen wire.Glimpse, block uint64) {
-	p := b.use(s, c)
-	b.lift(s)
-	s.gate = gate{p, c, s.order.ID, s}
-	b.gates.Set(s.gate)
-	if b.saw(p, seen, block) || c.Holds(&p.last.Value) {
-		b.open(p)
-	}
+	s.gate, s.exit, s.pile, s.seat = gate{}, gate{}, nil, nil
 }
 
 // putInPile moves a stop whose call has reverted, while its trigger had a value. It is due again if there is a newer.
 func (b *Book) putInPile(s *stop, seen wire.Glimpse, block uint64) {
 	to := s.pile
 	if to == nil || to.cause != s.cause {
-		p := b.use(s, s.order.Spec.Trigger)
+		p := b.use(s, s.order.Spec.Trigger, triggerWeight)
 		b.lift(s)
 		at := slices.IndexFunc(p.piles, func(other *pile) bool { return other.cause == s.cause && other.class == int(s.class) })
 		if at < 0 {
@@ -299,4 +237,9 @@ func (b *Book) putInPile(s *stop, seen wire.Glimpse, block uint64) {
 		b.open(p)
 	}
 	b.put(s, to, p.last.Value != seen.Value)
+	fired := chain.HashFetched(seen.Value.Bytes())
+	if s.fired != 0 && s.fired != fired && s.cause.standing == sifted {
+		b.enqueue(s, &to.moved, hasMoved)
+	}
+	s.fired = fired
 }

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// A sift holds at most so many probes, stops and bytes.
-	siftProbes, siftStops, siftBytes = 1000, 1000, 1 << 20
 	// hotProbes is how many calls are read at each block.
 	hotProbes = 512
 	// Those that depend on a source's bytes are also read in each feedPeriod.
@@ -42,6 +40,8 @@ type Pace struct {
 	OrdersWait bool
 	// CallTime is how long the endpoints' quotas take to pay for one call, or zero.
 	CallTime time.Duration
+	// Senders is how many addresses the chain has.
+	Senders int
 }
 
 // job is what a sift is for. No job waits for another's answers.
@@ -56,6 +56,8 @@ const (
 	readCold
 	// siftOwed sifts the stops that piles owe, which is all of them in a slow round.
 	siftOwed
+	// pollSenders rehearses one stop from every address.
+	pollSenders
 	jobs
 )
 
@@ -65,11 +67,13 @@ type Sift struct {
 	Turn   int
 	Probes []wire.SiftProbe
 	Orders []*order.Spec
+	// From has the place of each order's address among the chain's, or AnySender. A stop may be there several times in a row.
+	From []int
 
 	job     job
 	probes  []*probe
 	stops   []*stop
-	bytes   int
+	load    wire.SiftLoad
 	askedAt time.Duration
 }
 
@@ -79,8 +83,10 @@ type sifts struct {
 	// paidAt is when the quotas will have paid for all so far. lastJob had the last.
 	paidAt  time.Duration
 	lastJob job
-	// owedAt is when the piles may next have one.
-	owedAt time.Duration
+	// owedAt is when the piles may next have one, and pollAt when toPoll may, which can be nil.
+	owedAt, pollAt time.Duration
+	toPoll         *stop
+	limits         [jobs]wire.SiftLimit
 	// Each job rests until its restUntil while other orders wait, and until its missedUntil in any case, which was for missedFor. turn counts its sifts.
 	restUntil, missedUntil, missedFor [jobs]time.Duration
 	turn                              [jobs]int
@@ -117,28 +123,46 @@ func (b *Book) Next(pace Pace) *Sift {
 		return nil
 	}
 	if len(b.out) > 0 && pace.Now-b.out[0].askedAt > siftLost {
-		b.Take(b.out[0], &wire.Sifted{}, pace.Now, 0)
+		b.Take(b.out[0], &wire.Sifted{}, pace.Now, b.wall)
+	}
+	if len(b.opening) > 0 {
+		p := b.opening[0]
+		b.opening = b.opening[1:]
+		b.open(p)
 	}
 	b.stepRounds(pace.Now)
 	for i := range jobs {
-		f := Sift{job: (b.lastJob + 1 + i) % jobs, askedAt: pace.Now}
-		if !b.mayAsk(f.job, pace) {
+		j := (b.lastJob + 1 + i) % jobs
+		if !b.mayAsk(j, pace) {
 			continue
 		}
+		f := Sift{Turn: b.turn[j] + 1, job: j, load: b.limits[j].Load(pace.Now), askedAt: pace.Now}
 		if b.fill(&f, pace); len(f.probes)+len(f.stops) > 0 {
-			part := idlePart
-			if b.turn[f.job]++; pace.OrdersWait {
-				part = siftsPart
-			}
-			f.Turn, b.lastJob, b.paidAt = b.turn[f.job], f.job, pace.Now+time.Duration(part*wire.SiftCalls(len(f.stops)))*pace.CallTime
-			if f.job == siftOwed {
-				b.owedAt = pace.Now + owedGap
-			}
-			b.out = append(b.out, new(f))
-			return b.out[len(b.out)-1]
+			return b.ask(new(f), pace)
 		}
 	}
 	return nil
+}
+
+func (b *Book) ask(f *Sift, pace Pace) *Sift {
+	part := idlePart
+	if pace.OrdersWait {
+		part = siftsPart
+	}
+	cost := time.Duration(part*f.calls()) * pace.CallTime
+	b.out, b.turn[f.job], b.lastJob, b.paidAt = append(b.out, f), f.Turn, f.job, pace.Now+cost
+	if f.job == siftOwed {
+		b.owedAt = pace.Now + owedGap
+	} else if f.job == pollSenders {
+		b.pollAt = pace.Now + max(pollGap, pollPart*cost)
+	}
+	return f
+}
+
+// calls is about how many it takes. Each further address that it names takes one.
+func (f *Sift) calls() int {
+	senders := slices.Compact(slices.Sorted(slices.Values(f.From)))
+	return f.load.Calls() + max(len(senders)-1, 0)
 }
 
 // stepRounds begins each round on another endpoint, so that none has the last word on any stop.
@@ -165,7 +189,8 @@ func (b *Book) mayAsk(j job, pace Pace) bool {
 			most--
 		}
 	}
-	rests := j == siftOwed && pace.Now < b.owedAt || pace.Now < b.missedUntil[j] || pace.OrdersWait && j != readHot && pace.Now < b.restUntil[j]
+	early := j == siftOwed && pace.Now < b.owedAt || j == pollSenders && pace.Now < b.pollAt
+	rests := early || pace.Now < b.missedUntil[j] || pace.OrdersWait && j != readHot && pace.Now < b.restUntil[j]
 	return most > 0 && pace.Now >= b.paidAt && !rests
 }
 
@@ -187,6 +212,8 @@ func (b *Book) fill(f *Sift, pace Pace) {
 		for room := true; room && b.probeRound.owed > 0; {
 			room = f.addProbe(b.probeRound.next())
 		}
+	case pollSenders:
+		b.fillPoll(f, pace)
 	default:
 		for s := b.nextOwed(); s != nil && f.addStop(s); {
 			s = b.nextOwed()
@@ -196,8 +223,9 @@ func (b *Book) fill(f *Sift, pace Pace) {
 
 // addProbe and addStop report whether there is room for another.
 func (f *Sift) addProbe(p *probe) bool {
-	f.probes, f.Probes, f.bytes = append(f.probes, p), append(f.Probes, p.SiftProbe), f.bytes+p.Msgsize()
-	return len(f.probes) < siftProbes && f.bytes < siftBytes
+	f.probes, f.Probes = append(f.probes, p), append(f.Probes, p.SiftProbe)
+	f.load.AddProbe(&p.SiftProbe)
+	return f.load.HasRoom()
 }
 
 func (f *Sift) addStop(s *stop) bool {
@@ -207,8 +235,15 @@ func (f *Sift) addStop(s *stop) bool {
 		spec = new(*spec)
 		spec.SkipSimulate, spec.GasLimit = true, 1
 	}
-	f.stops, f.Orders, f.bytes = append(f.stops, s), append(f.Orders, spec), f.bytes+spec.Msgsize()
-	return len(f.stops) < siftStops && f.bytes < siftBytes
+	for _, from := range s.sendersOf(f.Turn) {
+		f.addOrder(s, spec, from)
+	}
+	return f.load.HasRoom()
+}
+
+func (f *Sift) addOrder(s *stop, spec *order.Spec, from int) {
+	f.stops, f.Orders, f.From = append(f.stops, s), append(f.Orders, spec), append(f.From, from)
+	f.load.AddOrder(spec)
 }
 
 // Take takes a sift's answer. One whose lists do not fit it has found nothing.
@@ -217,23 +252,31 @@ func (b *Book) Take(f *Sift, answer *wire.Sifted, now time.Duration, wall order.
 	if at < 0 {
 		return
 	}
-	b.out = slices.Delete(b.out, at, at+1)
+	b.out, b.wall = slices.Delete(b.out, at, at+1), wall
 	if len(answer.Probes) != len(f.probes) || len(answer.Orders) != len(f.stops) {
 		answer = &wire.Sifted{Probes: make([]wire.Glimpse, len(f.probes)), Orders: make([]wire.Sifting, len(f.stops))}
 	}
-	told, waking := false, len(b.waking)
-	for i, p := range f.probes {
-		told = told || answer.Probes[i].Valued || answer.Probes[i].Reverted
-		if b.saw(p, answer.Probes[i], answer.Block) {
+	b.limits[f.job].Learn(&f.load, answer, now)
+	waking := len(b.waking)
+	for i, p := range f.probes { // A value that is no news may still open an exit that has come since.
+		b.saw(p, answer.Probes[i], answer.Block)
+		if answer.Probes[i].Valued {
 			b.open(p)
 		}
 	}
-	for i, s := range f.stops {
-		if told = told || answer.Orders[i].Outcome != wire.SiftUnknown; b.has(s) {
-			b.judge(s, &answer.Orders[i], answer.Block, now, wall)
+	if f.job == pollSenders {
+		b.takePoll(f.stops[0], answer.Orders, now)
+	}
+	for from, to := 0, 0; from < len(f.stops); from = to {
+		s := f.stops[from]
+		for to < len(f.stops) && f.stops[to] == s {
+			to++
+		}
+		if b.has(s) {
+			b.judge(s, bestOf(answer.Orders[from:to]), answer.Block, now)
 		}
 	}
-	if rest := &b.missedFor[f.job]; told {
+	if rest := &b.missedFor[f.job]; answer.Told() {
 		*rest = 0
 	} else if now >= b.missedUntil[f.job] {
 		*rest = min(max(2**rest, firstMissRest), lastMissRest)
@@ -247,12 +290,14 @@ func (b *Book) Take(f *Sift, answer *wire.Sifted, now time.Duration, wall order.
 // Found takes what the sift of a queued stop has found, once that has blocked it.
 func (b *Book) Found(o *order.Order, found *wire.Sifting, block uint64, now time.Duration, wall order.Time) {
 	if s := b.stops[o.ID]; s != nil && b.has(s) && s.order.Spec == o.Spec {
-		b.judge(s, found, block, now, wall)
+		b.wall = wall
+		b.judge(s, found, block, now)
+		b.enqueue(s, &b.unchecked[s.class], isUnchecked)
 	}
 }
 
 // judge gives a stop the place that a sift has found for it.
-func (b *Book) judge(s *stop, found *wire.Sifting, block uint64, now time.Duration, wall order.Time) {
+func (b *Book) judge(s *stop, found *wire.Sifting, block uint64, now time.Duration) {
 	spec, since, passes := s.order.Spec, s.order.BlockedSince(), found.Outcome == wire.SiftPasses
 	if s.misses++; found.Outcome != wire.SiftUnknown {
 		s.misses = 0
@@ -260,14 +305,14 @@ func (b *Book) judge(s *stop, found *wire.Sifting, block uint64, now time.Durati
 	switch {
 	case s.doubt == proven, passes && s.doubt != misled:
 		if s.doubt == proven && found.Outcome != wire.SiftUnknown {
-			b.learn(s.cause, passes)
+			b.learn(s, passes, block, now)
 		}
 		b.stir(s.cause, now)
 		b.wake(s)
 	case found.Outcome == wire.SiftUntrue && found.Condition >= 0 && found.Condition <= len(spec.Preconditions):
 		condition, key := spec.Trigger, causeOf(spec, &found.Failure, unfired)
 		if found.Condition == 0 {
-			since = wall
+			since = b.wall
 		} else {
 			condition = &spec.Preconditions[found.Condition-1]
 			if key = causeAt(spec, condition); !found.Glimpse.Valued {
@@ -281,6 +326,7 @@ func (b *Book) judge(s *stop, found *wire.Sifting, block uint64, now time.Durati
 		s.doubt = noDoubt
 		b.blame(s, causeOf(spec, &found.Failure, s.standingIf(&found.Failure)), &found.Failure, since)
 		b.putInPile(s, found.Glimpse, block)
+		b.noteRevert(s, &found.Failure, now)
 	case found.Outcome == wire.SiftUnknown && s.misses < mostMisses:
 		if s.pile != nil {
 			b.put(s, s.pile, true)
@@ -299,9 +345,5 @@ func (b *Book) stir(c *cause, now time.Duration) {
 		return
 	}
 	c.stirredAt = now
-	for p := range b.piles.all {
-		if p.cause == c {
-			b.oweAll(p)
-		}
-	}
+	b.oweWhere(func(other *cause) bool { return other == c })
 }

@@ -72,28 +72,36 @@ func (l *Leader) stepSifts(c *chainState) {
 	l.stepRehearsals(c)
 	callTime := c.sifting.callTime
 	for f := l.schedule.NextSift(c.queue, callTime, l.now); f != nil; f = l.schedule.NextSift(c.queue, callTime, l.now) {
-		l.askSift(c, &wire.Sift{Turn: f.Turn, OfQueue: true}, f.Orders, func(answer *wire.Sifted) {
+		l.askSift(c, &wire.Sift{Turn: f.Turn, OfQueue: true}, f.Orders, nil, func(answer *wire.Sifted) {
 			l.schedule.Sifted(c.queue, f, answer, l.now, func(place int, o *order.Order) {
 				c.blocked().Found(o, &answer.Orders[place], answer.Block, l.now.Monotonic, l.now.Wall)
 			})
 		})
 	}
-	pace := blocked.Pace{Now: l.now.Monotonic, Block: c.state.Cursor.Number, OrdersWait: c.queue.OrdersWait(), CallTime: callTime}
+	pace := blocked.Pace{Now: l.now.Monotonic, Block: c.state.Cursor.Number, OrdersWait: c.queue.OrdersWait(), CallTime: callTime, Senders: c.queue.Senders()}
 	for f := c.blocked().Next(pace); f != nil; f = c.blocked().Next(pace) {
-		l.askSift(c, &wire.Sift{Turn: f.Turn, Probes: f.Probes}, f.Orders, func(answer *wire.Sifted) {
+		l.askSift(c, &wire.Sift{Turn: f.Turn, Probes: f.Probes}, f.Orders, f.From, func(answer *wire.Sifted) {
 			c.blocked().Take(f, answer, l.now.Monotonic, l.now.Wall)
 		})
 	}
 	l.schedule.CheckAside(c.queue, l.now, func() []*order.Order { return c.blocked().ToCheck(pace) })
 }
 
-func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, take func(*wire.Sifted)) {
+// askSift is given senders as in a blocked.Sift's From, or nil.
+func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, senders []int, take func(*wire.Sifted)) {
 	s := &c.sifting
 	s.asked++
 	ask.ChainID, ask.Term, ask.Number, ask.At, ask.Orders = c.state.ID, l.term, s.asked, c.state.Cursor, make([]wire.SiftOrder, len(orders))
 	for i, spec := range orders {
-		from, guard := l.schedule.SiftSender(c.queue, spec, ask.Turn+i%siftSenders)
-		ask.Orders[i] = wire.SiftOrder{Spec: spec, From: from, Guard: guard}
+		o := &ask.Orders[i]
+		switch o.Spec = spec; {
+		case senders != nil && senders[i] != blocked.AnySender:
+			o.From, o.Guard = c.queue.Sender(spec, senders[i])
+		case spec.Guarded: // Its call comes from the guard on any lane.
+			o.From, o.Guard = c.queue.Sender(spec, ask.Turn)
+		default:
+			o.From, o.Guard = l.schedule.SiftSender(c.queue, spec, ask.Turn+i%siftSenders)
+		}
 	}
 	s.out = slices.DeleteFunc(s.out, func(old askedSift) bool { return l.now.Monotonic-old.at > siftKept })
 	s.out = append(s.out, askedSift{s.asked, l.now.Monotonic, take})

@@ -1,0 +1,69 @@
+package wire
+
+import (
+	"slices"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain/halving"
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+//msgp:ignore SiftLoad SiftLimit
+
+const (
+	// SiftTimeout bounds all the reads of a sift.
+	SiftTimeout = 4 * time.Second
+	// A sift holds at most so many probes or orders, and bytes.
+	siftItems, siftBytes = 1000, 1 << 20
+)
+
+// SiftLimit learns how large one kind of sift may be, since nothing else tells what its calls cost.
+type SiftLimit struct{ items halving.Timed }
+
+// Load returns that of a new sift.
+func (l *SiftLimit) Load(now time.Duration) SiftLoad {
+	return SiftLoad{most: min(l.items.Most(now), siftItems), began: now}
+}
+
+// Learn takes a sift's answer, which has no lists if it was lost.
+func (l *SiftLimit) Learn(load *SiftLoad, answer *Sifted, now time.Duration) {
+	some, unknown := answer.Told(), func(s Sifting) bool { return s.Outcome == SiftUnknown }
+	if took := now - load.began; took >= SiftTimeout && (!some || slices.ContainsFunc(answer.Orders, unknown)) {
+		l.items.RanOut(load.items, now)
+	} else if some {
+		l.items.Ended(load.items, took, SiftTimeout/2, now)
+	}
+}
+
+// SiftLoad measures a sift as it is filled.
+type SiftLoad struct {
+	most, items, orders, bytes int
+	began                      time.Duration
+	// behind has the lists of feeds whose updates its reads follow.
+	behind map[string]bool
+}
+
+// AddProbe counts one.
+func (l *SiftLoad) AddProbe(p *SiftProbe) { l.add(p.Msgsize(), p.Behind) }
+
+// AddOrder counts one.
+func (l *SiftLoad) AddOrder(spec *order.Spec) {
+	l.orders++
+	l.add(spec.Msgsize(), spec.UpdatedFeeds())
+}
+
+func (l *SiftLoad) add(bytes int, behind []order.Feed) {
+	if l.behind == nil {
+		l.behind = map[string]bool{}
+	}
+	l.items, l.bytes, l.behind[order.NameOfFeeds(behind)] = l.items+1, l.bytes+bytes, true
+}
+
+// HasRoom reports whether it may take another.
+func (l *SiftLoad) HasRoom() bool { return l.items < l.most && l.bytes < siftBytes }
+
+// Calls is about how many it takes, with its canaries. Each list of feeds takes one for its conditions, and one for its orders' calls.
+func (l *SiftLoad) Calls() int {
+	const ordersInCall = 200
+	return 1 + len(l.behind)*(1+min(l.orders, 1)) + (l.orders+ordersInCall-1)/ordersInCall
+}
