@@ -37,7 +37,7 @@ type Sieve struct{ check Check }
 // Sieve adds the reads of a stop's conditions.
 func (p *Plan) Sieve(o *wire.SiftOrder) Sieve {
 	c := Check{spec: o.Spec, run: -1, reads: make([]int, len(o.Spec.Preconditions))}
-	if o.Spec.Trigger != nil { // A suspended order may have none.
+	if o.Spec.Trigger != nil { // A leader of version 8 also sifts suspended orders, which may have none.
 		c.reads = append(c.reads, 0)
 	}
 	behind := o.Spec.UpdatedFeeds()

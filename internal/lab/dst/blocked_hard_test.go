@@ -145,7 +145,7 @@ func TestAStopThatAPreconditionBlocksRestsOnceItsTriggerIsLongFalse(t *testing.T
 
 // wakeStopsAmidTroubles draws together whatever has misled a sift or slowed it. A few stops can run now and then, behind a book that never can.
 func (w *world) wakeStopsAmidTroubles() {
-	w.keys = pick(w, 1, maxKeys, maxKeys)
+	w.keys, w.confirmations = pick(w, 1, maxKeys, maxKeys), pick(w, w.confirmations, w.confirmations, 120)
 	w.addChain(publicPool, pick(w, 250*time.Millisecond, time.Second), 3, true)
 	c, judge, isFed := w.chains[0], wakeJudge{}, w.policy.Guard == guard && w.chance(0.5)
 	if keeper := w.rand.IntN(w.keys); w.chance(0.5) {
@@ -154,7 +154,6 @@ func (w *world) wakeStopsAmidTroubles() {
 		}
 	}
 	c.price, c.rehearsalTime = 2*lowPrice, pick(w, 0, 0, 12*time.Millisecond)
-	c.finality = pick(w, c.finality, uint64(2*time.Minute/c.BlockTime))
 	w.found()
 	var stops []*order.Spec
 	for i := range pick(w, 10, 400) {
@@ -186,12 +185,12 @@ func (w *world) wakeStopsAmidTroubles() {
 		judge.watch(w, c, stops, pick(w, time.Second, wakeLimit+time.Second), wakeLimit)
 	}
 	liar.tell("")
-	c.finality, c.rehearsalTime, c.source.mark, c.price = finalityBlocks, 0, "", 60
+	c.rehearsalTime, c.source.mark, c.price = 0, "", 60
 	w.settle()
 }
 
 func TestBlockedStopsRunOnceTheyCanAmidTroubles(t *testing.T) {
 	for name, story := range map[string]func(*world){"plain": (*world).wakeStopsAmidTroubles, "guarded": withGuard((*world).wakeStopsAmidTroubles)} {
-		t.Run(name, func(t *testing.T) { sweep(t, *seedCount/40, story) })
+		t.Run(name, func(t *testing.T) { sweep(t, *seedCount/20, story) })
 	}
 }
