@@ -272,6 +272,7 @@ func (e *executor) look(shard int, ask *wire.Look) {
 		ctx, cancel := context.WithTimeout(quota.With(e.life, quota.Sweep), lookTimeout)
 		defer cancel()
 		if head, current := link.Current(); current {
+			head = head.ToFollow()
 			if answer := follow.Looked(ask, head, link.Read(ctx, head.BlockRef, follow.LookQueries(ask))); answer != nil {
 				e.store.Shards[shard].Send(&wire.Message{Look: answer})
 			}

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain/halving"
@@ -13,6 +12,8 @@ import (
 const (
 	// SiftTimeout bounds all the reads of a sift.
 	SiftTimeout = 4 * time.Second
+	// One that takes slowSift was too large, since checks may have waited behind it at its endpoint.
+	slowSift = SiftTimeout / 2
 	// A sift holds at most so many probes or orders, and bytes.
 	siftItems, siftBytes = 1000, 1 << 20
 )
@@ -27,13 +28,15 @@ func (l *SiftLimit) Load(now time.Duration) SiftLoad {
 
 // Learn takes a sift's answer, which has no lists if it was lost.
 func (l *SiftLimit) Learn(load *SiftLoad, answer *Sifted, now time.Duration) {
-	some, unknown := answer.Told(), func(s Sifting) bool { return s.Outcome == SiftUnknown }
-	if took := now - load.began; took >= SiftTimeout && (!some || slices.ContainsFunc(answer.Orders, unknown)) {
+	if took := now - load.began; took >= slowSift {
 		l.items.RanOut(load.items, now)
-	} else if some {
-		l.items.Ended(load.items, took, SiftTimeout/2, now)
+	} else if answer.Told() {
+		l.items.Ended(load.items, took, slowSift/2, now)
 	}
 }
+
+// Binds reports whether sifts have had to be made smaller.
+func (l *SiftLimit) Binds(now time.Duration) bool { return l.items.Most(now) < siftItems }
 
 // SiftLoad measures a sift as it is filled.
 type SiftLoad struct {

@@ -7,7 +7,8 @@ import (
 )
 
 // A check reads the newest head, even one that only one endpoint has, since that can only stop a signature. But waits are
-// counted from the height of a signature, and a false one would put them off until the chain is as high. See journal/bug-950-signed-on-a-false-head.md.
+// counted from the height of a signature, and a false one would put them off until the chain is as high. Nor would a follower
+// ever come to it. See journal/bug-950-signed-on-a-false-head.md.
 
 // backedInstead returns the Backed of e's head.
 func (s *Set) backedInstead(e *Endpoint) order.BlockRef {
@@ -18,7 +19,7 @@ func (s *Set) backedInstead(e *Endpoint) order.BlockRef {
 		}
 	}
 	top := &e.highest
-	if second == nil || second.Number >= top.Number {
+	if s.quorum() < 2 || second == nil || second.Number >= top.Number {
 		return order.BlockRef{}
 	}
 	// Timestamps are whole seconds, and a chain with quicker blocks than that may double its pace.

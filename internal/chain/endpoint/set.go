@@ -94,7 +94,7 @@ func (s *Set) Review(now time.Time) {
 		}
 	}
 	if _, short := s.shortage(now); !short && !s.expires.IsZero() {
-		s.attested = s.head.Number
+		s.attested = s.head.ToFollow().Number
 	}
 }
 

@@ -128,6 +128,7 @@ func (f *Follower) FinalError() error { return f.finality.err }
 
 // Due reports whether there is anything to observe.
 func (f *Follower) Due(head chain.Head, now time.Duration) bool {
+	head = head.ToFollow()
 	cursor := f.state.Chain.Cursor
 	if head.Number < cursor.Number {
 		return f.mayBeShorter(head, now)
@@ -157,6 +158,7 @@ func (f *Follower) needsWholePass() bool {
 
 // Observe reads the chain up to head, or part of the way.
 func (f *Follower) Observe(ctx context.Context, head chain.Head, now time.Duration) (*wire.Observation, error) {
+	head = head.ToFollow()
 	if f.fetching = f.fetchesFirst(head); f.fetching {
 		return &wire.Observation{ChainID: f.profile.ID, Epoch: f.state.Chain.Epoch}, nil
 	}

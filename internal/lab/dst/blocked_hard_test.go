@@ -186,6 +186,7 @@ func (w *world) wakeStopsAmidTroubles() {
 	}
 	liar.tell("")
 	c.rehearsalTime, c.source.mark, c.price = 0, "", 60
+	w.run(time.Duration(c.finality) * c.BlockTime)
 	w.settle()
 }
 

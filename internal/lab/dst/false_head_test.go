@@ -42,3 +42,16 @@ func TestACallThatWasSignedDuringAFalseHeadLeavesNoGap(t *testing.T) {
 		c.shunned = nil
 	})
 }
+
+// Bug 951.
+func TestANewLeaderSignsWhileOneEndpointShowsAFalseHead(t *testing.T) {
+	onThreeNodes(t, func(w *world, c *modelChain) {
+		c.nodes[2].tell(falseHead)
+		w.run(time.Second)
+		w.replaceLeader()
+		spec := w.submitPlain(c, 1)[0]
+		require(w.until(5*time.Second, func() bool { return w.attempts(spec) > 0 }), "it is not signed")
+		w.confirms(spec)
+		c.nodes[2].tell("")
+	})
+}

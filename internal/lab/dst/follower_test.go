@@ -64,6 +64,7 @@ func (e *executor) chainState(m *wire.ChainState) {
 func (e *executor) look(ask *wire.Look) {
 	client := e.chains[e.w.chain(ask.ChainID).index]
 	if head, current := client.Head(); current {
+		head = head.ToFollow()
 		client.kind = quota.Sweep
 		client.read(endpoint.Watch, head.BlockRef, follow.LookQueries(ask), 2*followTimeout, func(answers []chain.Answer) {
 			if answer := follow.Looked(ask, head, answers); answer != nil {

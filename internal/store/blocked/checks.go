@@ -12,7 +12,7 @@ import (
 // which leave them where they are unless they pass. See journal/bug-611-a-large-book-that-sifts-misjudge.md.
 
 const (
-	// In each checkPeriod up to mostChecks stops are checked. The next wait until those are answered, or for checksLost.
+	// In each checkPeriod up to mostChecks stops are checked. The next wait until those are answered, or for checksLost, and then rest as sifts do.
 	checkPeriod, mostChecks, checksLost = time.Second, 64, 5 * time.Second
 	// An opaque stop, or one whose trigger keeps moving, is checked every recheckGap. A round of the others begins after a second for each, from siftedRound to longestSiftedRound.
 	recheckGap, siftedRound, longestSiftedRound = 3 * time.Second, 10 * time.Second, time.Minute
@@ -81,7 +81,11 @@ func (b *Book) dequeue(s *stop) {
 
 // ToCheck returns the stops that are to get a check now.
 func (b *Book) ToCheck(pace Pace) (orders []*order.Order) {
-	if pace.Now < b.checkAt || len(b.causes) == 0 || b.awaited != nil && pace.Now < b.checkedAt+checksLost {
+	if b.awaited != nil && pace.Now < b.checkedAt+checksLost { // Nothing else tells what they cost the endpoints.
+		b.checkAt = max(b.checkAt, min(pace.Now+restFactor*(pace.Now-b.checkedAt), b.checkedAt+checksLost))
+		return nil
+	}
+	if pace.Now < b.checkAt || len(b.causes) == 0 {
 		return nil
 	}
 	most, each := mostChecks, checksPart*pace.CallTime

@@ -17,7 +17,7 @@ const (
 	longestRound = 30 * time.Second
 	// The slow round rests for at least roundRest.
 	roundRest = 5 * time.Second
-	// While other orders wait, sifts take one part in siftsPart of the endpoints' quotas, and otherwise one in idlePart. Up to idleSifts of those that are owed are then out at once.
+	// While other orders wait, sifts take one part in siftsPart of the endpoints' quotas, and otherwise one in idlePart. Up to idleSifts of those that are owed are then out at once, unless they are slow.
 	siftsPart, idlePart, idleSifts = 5, 2, 4
 	// While other orders wait, a sift that wakes no stop is followed by a rest of restFactor times its time. So is the slow round, always.
 	restFactor = 3
@@ -181,7 +181,7 @@ func (b *Book) stepRounds(now time.Duration) {
 
 func (b *Book) mayAsk(j job, pace Pace) bool {
 	most := 1
-	if j == siftOwed && !pace.OrdersWait && b.hopeful.len()+len(b.waking) == 0 && b.missedFor[j] == 0 {
+	if j == siftOwed && !pace.OrdersWait && b.hopeful.len()+len(b.waking) == 0 && b.missedFor[j] == 0 && !b.limits[j].Binds(pace.Now) {
 		most = idleSifts
 	}
 	for _, f := range b.out {
