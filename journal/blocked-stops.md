@@ -37,10 +37,10 @@ These were argued on paper. Only the order within a class was built both ways, b
 A sift reads every condition as a view, has no postconditions, and its sender has code. So it can be wrong in the same way for ever, in either direction.
 
 - **It passes what checks fail.** A stop that is blocked again after a wake is not woken by sifts until one has failed it. So it is written twice, and then waits for a check outside the queue.
-- **It fails what checks pass.** One stop a second gets a cross-check, which writes nothing, and causes take turns. After three of a cause in a row have passed there and failed a sift, all of that cause are woken.
+- **It fails what checks pass.** [Up to 64 stops a second](bug-611-a-large-book-that-sifts-misjudge.md) get a cross-check, which writes nothing, and causes take turns. After three of a cause in a row have passed there and failed a sift, all of that cause are woken.
 - **One endpoint is wrong.** Each slow round begins on another.
 
-If a sift fails a few stops of a large cause wrongly, and with the same error as the rest, their bound is the round of checks: a second for each stop, so a day at 100,000. That is the design's weakest point.
+If a sift fails a few stops of a large cause wrongly, and with the same error as the rest, their bound is the round of checks. At version 8 that was a second for each stop, and it is now a second for each 64. That is the design's weakest point.
 
 ## A crowd that fires with a cascade
 

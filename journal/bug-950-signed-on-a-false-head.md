@@ -1,12 +1,12 @@
 # Bug 950: a call that was signed during a false head could block its lane for hours
 
-**Found by** a developer, a model, in the simulation, from a tester's lead beside [bug 850](bug-850-a-false-head-strands-woken-stops.md).
+**Found by** a developer, a model, in the simulation and then on real processes, from a tester's lead beside [bug 850](bug-850-a-false-head-strands-woken-stops.md).
 
-**How it showed.** One endpoint of three numbered its head 100,000 too high while a call was signed. If blocks then left that call out, it got neither a fee bump nor a no-op, even after the endpoint had mended. The lane could show `healthy` throughout.
+**How it showed.** One endpoint of three numbered its head 100,000 too high while a call was signed. If blocks then left that call out, it got neither a fee bump nor a no-op, even after the endpoint had mended. The lane could show `healthy` throughout. With version 8, a call that needed a higher tip had not traded after 65 s.
 
 **Cause.** A check also reads the newest head, though only one endpoint has it, and the journal names that as the height of the signature. A lane checks no call again below that height, and counts from it the blocks that have left the call out.
 
-**Fix.** A head is doubted if it is further ahead of the next endpoint's than their timestamps allow. The check still reads it. But the journal then names the block on which two endpoints passed the call, and for a no-op the next endpoint's head.
+**Fix.** A head is doubted if it is further ahead of the next endpoint's than their timestamps allow, unless `min_endpoints` is 1. The check still reads it. But the journal then names the block on which two endpoints passed the call, and for a no-op the next endpoint's head.
 
 | Option | Why not |
 |---|---|
