@@ -80,7 +80,7 @@ func TestAFalseHeadStrandsNoWokenStop(t *testing.T) {
 		w.run(4 * time.Second)
 		c.nodes[2].tell("")
 		w.replaceLeader()
-		wakeJudge{}.watch(w, c, stops, 2*wakeLimit, wakeLimit)
+		wakeJudge{}.watch(w, c, stops, 2*wakeLimit)
 		w.confirms(stops...)
 	})
 }
@@ -182,7 +182,7 @@ func (w *world) wakeStopsAmidTroubles() {
 		} else {
 			c.price = pick[int64](w, 2*lowPrice, lowPrice, 0)
 		}
-		judge.watch(w, c, stops, pick(w, time.Second, wakeLimit+time.Second), wakeLimit)
+		judge.watch(w, c, stops, pick(w, time.Second, wakeLimit+time.Second))
 	}
 	liar.tell("")
 	c.rehearsalTime, c.source.mark, c.price = 0, "", 60

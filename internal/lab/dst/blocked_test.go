@@ -43,8 +43,8 @@ const wakeLimit = 20 * time.Second
 // wakeJudge knows since when each stop's check would have passed without a break.
 type wakeJudge map[*order.Spec]time.Duration
 
-// watch runs the world for a time, and requires that no stop which could run stays unsigned for longer than limit.
-func (j wakeJudge) watch(w *world, c *modelChain, stops []*order.Spec, span, limit time.Duration) {
+// watch runs the world for a time, and requires that no stop which could run stays unsigned for longer than wakeLimit.
+func (j wakeJudge) watch(w *world, c *modelChain, stops []*order.Spec, span time.Duration) {
 	for end := w.now + span; w.now < end; w.run(c.BlockTime) {
 		for _, stop := range stops {
 			if w.order(stop).State > order.Queued || !w.asSeenBy(c, stop).permits(c.asChecked(stop)) {
@@ -52,7 +52,7 @@ func (j wakeJudge) watch(w *world, c *modelChain, stops []*order.Spec, span, lim
 				continue
 			}
 			j[stop] = cmp.Or(j[stop], w.now)
-			require(w.now-j[stop] <= limit, "%s could have run for %s, and is %s", stop.Key, w.now-j[stop], w.order(stop).State)
+			require(w.now-j[stop] <= wakeLimit, "%s could have run for %s, and is %s", stop.Key, w.now-j[stop], w.order(stop).State)
 		}
 	}
 }
@@ -91,7 +91,7 @@ func (w *world) wakeStaleStops() {
 			w.leader().kill()
 			w.startAll()
 		}
-		judge.watch(w, c, stops, pick(w, time.Second, wakeLimit+time.Second), wakeLimit)
+		judge.watch(w, c, stops, pick(w, time.Second, wakeLimit+time.Second))
 	}
 	w.settle()
 }
@@ -107,7 +107,7 @@ func TestTheJudgeSeesAStopThatIsNotWoken(t *testing.T) {
 		stops := w.gappedStops(c, 1)
 		w.run(time.Second)
 		c.price, c.unreadable = 1, true
-		objects("could have run", func() { wakeJudge{}.watch(w, c, stops, 2*wakeLimit, wakeLimit) })
+		objects("could have run", func() { wakeJudge{}.watch(w, c, stops, 2*wakeLimit) })
 		c.unreadable = false
 	})
 }
@@ -221,7 +221,7 @@ func TestStopsThatEverySiftFailsWronglyStillRun(t *testing.T) {
 		stops := w.gappedStops(c, 200)
 		w.run(5 * time.Second)
 		c.price = 1
-		wakeJudge{}.watch(w, c, stops, 2*wakeLimit, wakeLimit)
+		wakeJudge{}.watch(w, c, stops, 2*wakeLimit)
 		w.confirms(stops...)
 	})
 }

@@ -151,10 +151,12 @@ func (b *Book) ask(f *Sift, pace Pace) *Sift {
 	}
 	cost := time.Duration(part*f.calls()) * pace.CallTime
 	b.out, b.turn[f.job], b.lastJob, b.paidAt = append(b.out, f), f.Turn, f.job, pace.Now+cost
-	if f.job == siftOwed {
+	switch f.job {
+	case siftOwed:
 		b.owedAt = pace.Now + owedGap
-	} else if f.job == pollSenders {
+	case pollSenders:
 		b.pollAt = pace.Now + max(pollGap, pollPart*cost)
+	default:
 	}
 	return f
 }
