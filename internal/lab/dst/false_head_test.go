@@ -43,7 +43,7 @@ func TestACallThatWasSignedDuringAFalseHeadLeavesNoGap(t *testing.T) {
 	})
 }
 
-// Bug 951.
+// Bug 953.
 func TestANewLeaderSignsWhileOneEndpointShowsAFalseHead(t *testing.T) {
 	onThreeNodes(t, func(w *world, c *modelChain) {
 		c.nodes[2].tell(falseHead)

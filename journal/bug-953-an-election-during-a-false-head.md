@@ -1,4 +1,4 @@
-# Bug 951: after an election, one endpoint's false head stopped its chain
+# Bug 953: after an election, one endpoint's false head stopped its chain
 
 **Found by** a developer, a model, with `TestBlockedStopsRunOnceTheyCanAmidTroubles` in the simulation, and then on real processes.
 
