@@ -145,6 +145,8 @@ type Work struct {
 	Version uint8
 	// Deal counts the chain's guarded batches. It chooses their endpoints, so that each gets an even part of the gas.
 	Deal uint64
+	// Widest, unless zero, is the most gas that its members' wide limits may give a carrier. Leaders of version 8 leave it zero.
+	Widest uint64
 }
 
 // Item is one due order.

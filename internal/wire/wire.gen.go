@@ -21006,8 +21006,8 @@ func (z *Watching) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 15
-	o = append(o, 0x9f)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -21057,6 +21057,7 @@ func (z *Work) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint8(o, z.Version)
 	o = msgp.AppendUint64(o, z.Deal)
+	o = msgp.AppendUint64(o, z.Widest)
 	return
 }
 
@@ -21223,6 +21224,14 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Widest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Widest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -21237,11 +21246,11 @@ func (z *Work) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Work) Msgsize() (s int) {
-	s = 1 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Stamp.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + z.Lane.Msgsize() + z.Epoch.Msgsize() + msgp.Uint64Size + z.Stamp.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Items {
 		s += z.Items[za0001].Msgsize()
 	}
-	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize() + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize + (len(z.Carriers) * (msgp.IntSize)) + msgp.Uint8Size + msgp.Uint64Size
+	s += msgp.BoolSize + z.Prices.Msgsize() + msgp.BoolSize + msgp.Uint64Size + z.Cursor.Msgsize() + (*packedAddress)(&z.Guard).Msgsize() + msgp.ArrayHeaderSize + (len(z.Carriers) * (msgp.IntSize)) + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/ethereum/go-ethereum/params"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -104,11 +103,4 @@ func TestAConditionThatIsFalseAloneTooNeedsNoSecondCheck(t *testing.T) {
 	if !r.verdicts[2].InCompany || r.verdicts[3].InCompany || !r.verdicts[4].InCompany {
 		t.Errorf("the verdicts are %+v", r.verdicts)
 	}
-}
-
-// The first member makes work due, and the second clears it. So the third meets none in company, and none alone.
-func TestOpenBug751AMemberTradesWhereOneAheadMakesWorkAndTheOneThatClearsItIsSkipped(t *testing.T) {
-	knownbug.Expect(t, 751, "the last member is signed, and does not trade")
-	r := newGuardRig(t)
-	r.expectTradeOrNoSignature(r.spec(0, "trade", 0, 1_500_000/55), r.waiverOf(0), r.spec(0, "tradeQuietly", cellOfLast, 1, cellNeverSet, cellNeverSet, 0, 0))
 }

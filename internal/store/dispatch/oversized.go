@@ -28,6 +28,12 @@ func (l *Leader) reviewSizes(c *chainState) {
 		if carrier == nil {
 			continue
 		}
+		if blocks >= leftAfterBlocks {
+			c.queue.NoteIgnored(carrier, blocks, now)
+		}
+		if !ledger.MayBeHalved(carrier) {
+			continue
+		}
 		c.queue.NoteMisfit(carrier, now)
 		hadItsTime := min(time.Duration(blocks)*c.profile.BlockTime, l.now.Wall.Sub(carrier.Attempts[0].At)) >= clearAfter // Blocks may come in a burst.
 		if blocks >= leftAfterBlocks && (c.queue.KnownTooLarge(carrier, now) || hadItsTime && (!hasWay || l.holdsBack(ln))) {
@@ -70,7 +76,7 @@ func (l *Leader) ignoredIn(ln *laneState) (carrier *order.Order, blocks int) {
 	}
 	first, stall := l.firstOpen(ln), l.ledger.Stall(ln.id)
 	blocks = min(stall.Skips, ln.queue.BlocksSinceMove()) // A block that does not come is a skip too, and says nothing of sizes.
-	if first == nil || !ledger.MayBeHalved(first) || stall.Nonce != first.Nonce || blocks == 0 {
+	if first == nil || !first.IsCarrier() || first.Failure != nil || stall.Nonce != first.Nonce || blocks == 0 {
 		return nil, 0
 	}
 	if queue := ln.chain.queue; !queue.HadRoomFor(first.Newest()) || queue.WasMined(first) {

@@ -319,7 +319,7 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	}
 	s.host.Hand(&wire.Work{
 		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Deal: c.carrying.dealt,
-		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers, Version: s.ledger.Version(),
+		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers, Version: s.ledger.Version(), Widest: c.widest(s.now.Monotonic),
 	})
 	return b
 }

@@ -44,7 +44,9 @@ func (s size) wellOver(most size) bool {
 
 // sizes is what a chain has shown of how large a carrier it takes.
 type sizes struct {
-	limits  [measures]halving.Limit
+	limits [measures]halving.Limit
+	// width is the limit on a carrier's gas limit.
+	width   halving.Limit
 	misfits []misfit
 	// noted has each lane's last misfit, which counts only once.
 	noted map[common.Address]order.ID
@@ -68,7 +70,7 @@ type misfit struct {
 func newSizes() sizes {
 	return sizes{
 		noted: map[common.Address]order.ID{}, minedTo: map[common.Address]order.Nonce{},
-		limits: [measures]halving.Limit{halving.New(sizeStep), halving.New(sizeStep)},
+		limits: [measures]halving.Limit{halving.New(sizeStep), halving.New(sizeStep)}, width: halving.New(sizeStep),
 	}
 }
 
@@ -100,6 +102,7 @@ func (s *sizes) mined(carrier *order.Order, now time.Duration) {
 	for m := range s.limits {
 		s.limits[m].Passed(mined[m], now)
 	}
+	s.width.Passed(widthOf(carrier), now)
 	s.misfits = slices.DeleteFunc(s.misfits, func(f misfit) bool {
 		if now >= f.until {
 			return true
