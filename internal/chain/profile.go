@@ -111,7 +111,7 @@ func DefaultProfile(chainID uint64) (Profile, order.Ceilings, bool) {
 	if !known {
 		p = generic
 	}
-	p.ID = chainID
+	p.ID, p.TakesLarge = chainID, known
 	p.Window, p.MaxFeeLift = cmp.Or(p.Window, p.MaxInFlightPerSigner), cmp.Or(p.MaxFeeLift, usualFeeLift)
 	return p.Profile, p.ceilings, known
 }

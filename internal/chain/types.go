@@ -60,6 +60,8 @@ type Profile struct {
 	L1FeeReserve uint64
 	// DataCostsGas means that a transaction's data may cost more gas than on Ethereum, as on rollups that charge for L1 so.
 	DataCostsGas bool `json:"-"`
+	// TakesLarge means that the chain is known to take a transaction with a gas limit of several million.
+	TakesLarge bool `json:"-"`
 
 	// Version 3 lacks the fields below. They are left out of the JSON while zero, so that its builds and later ones can compare profiles.
 

@@ -132,7 +132,10 @@ describe("a call that may be saved", { concurrency: true }, () => {
 test("a name is refused wherever a mistyped value stands in it", async () => {
   const provider = (await newDesk(chain)).run(kestrel, signer);
   for (const name of ["pay_undefined", "payundefined", "7null", "NaN_2"])
-    await assert.rejects(provider.step(name, () => assert.fail()), /mistyped/);
+    await assert.rejects(
+      provider.step(name, () => assert.fail()),
+      /mistyped/,
+    );
 });
 
 /** Returns a draw from 0 up to 1, which only the seed and the count of earlier draws decide. */

@@ -64,10 +64,11 @@ func TestAWideLimitKeepsNoOrderFromBeingSigned(t *testing.T) {
 	}
 	cost := wide.Fees.Gas * wide.Fees.Cap
 	for name, hamper := range map[string]func(*guardRig, *order.Spec, *wire.Work){
-		"its own limit": func(_ *guardRig, s *order.Spec, _ *wire.Work) { s.GasLimit = 200_000 },
-		"its max_fee":   func(_ *guardRig, s *order.Spec, _ *wire.Work) { payingAtMost(cost / 4)(s) },
-		"its chain":     func(_ *guardRig, _ *order.Spec, w *wire.Work) { w.Widest = wideGas },
-		"max_gas":       func(r *guardRig, _ *order.Spec, _ *wire.Work) { r.cfg.Policy.MaxGas = wideGas },
+		"its own limit":    func(_ *guardRig, s *order.Spec, _ *wire.Work) { s.GasLimit = 200_000 },
+		"its max_fee":      func(_ *guardRig, s *order.Spec, _ *wire.Work) { payingAtMost(cost / 4)(s) },
+		"its chain":        func(_ *guardRig, _ *order.Spec, w *wire.Work) { w.Widest = wideGas },
+		"an unknown chain": func(r *guardRig, _ *order.Spec, _ *wire.Work) { r.cfg.Profile.TakesLarge = false },
+		"max_gas":          func(r *guardRig, _ *order.Spec, _ *wire.Work) { r.cfg.Policy.MaxGas = wideGas },
 		"its key's balance": func(r *guardRig, _ *order.Spec, _ *wire.Work) {
 			r.state.Lane.Balance.SetUint64(r.view.Reserve() + cost/8)
 			r.tell()

@@ -28,10 +28,7 @@ func (l *Leader) reviewSizes(c *chainState) {
 		if carrier == nil {
 			continue
 		}
-		if blocks >= leftAfterBlocks {
-			c.queue.NoteIgnored(carrier, blocks, now)
-		}
-		if !ledger.MayBeHalved(carrier) {
+		if c.queue.NoteIgnored(carrier, blocks, now); !ledger.MayBeHalved(carrier) {
 			continue
 		}
 		c.queue.NoteMisfit(carrier, now)
