@@ -8,6 +8,11 @@ An independent tester, a model, found it.
 
 **The mend.** From version 9 the subject [keeps its run](one-run-until-a-trade.md), with its place in the queue.
 
-**What it cost.** Nothing, but it is no full cure. A run is still signed only on its subject's last answer, so its check must fit between two new versions. In the tester's case the subject traded after 6.7 s when plain and 0.8 s when guarded, beside 1 s for a quiet one.
+That alone left it to luck, since a check still had to fit between two versions: the plain subject traded after 6.7 s once, and after 15.1 s the next time.
+So while a run is being checked, the leader sets a new version aside and asks again, if the last one lasted under 2 s and neither a condition nor the intent changes. A client's trailing stop is held back in the same way.
 
-**Tests.** `TestANewVersionKeepsAFiredRunAndItsPlace`.
+The plain subject then traded after 2.1 to 2.3 s in three runs, beside 1.3 to 1.6 s for a quiet one.
+
+**What it cost.** Such a run is signed on an answer that is fresh, but no longer the newest. Its version would have passed before it was mined in any case. A closing, a new condition and a first new version still stop the signature.
+
+**Tests.** `TestAStopWhoseVersionChangesInEveryBlockTrades`, `TestOnlyAQuickSecondVersionWithTheSameConditionsWaitsForItsRunsCheck` and `TestANewVersionKeepsAFiredRunAndItsPlace`.

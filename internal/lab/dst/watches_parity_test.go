@@ -205,3 +205,21 @@ func TestOneEndpointsFalseHeadHoldsUpNoRun(t *testing.T) {
 		})
 	}
 }
+
+// Bug 864. A check takes longer than a version lasts.
+func TestAStopWhoseVersionChangesInEveryBlockTrades(t *testing.T) {
+	for _, isGuarded := range []bool{false, true} {
+		playTwins(t, "dust", isGuarded, func(t *twins) {
+			for _, n := range t.c.nodes {
+				n.slowBy(blockTime)
+			}
+			for block := 0; len(t.venue.tradesBy(t.c.head)) == 0; block++ {
+				if t.change(renew); block == 8 {
+					t.c.price = twinTrigger
+				}
+				client, _ := t.tradedIn()
+				require(client == 0 || t.c.head.Number < client+twinLag, "the client's stop traded in block %d, and the run has not:%s", client, lazy(t.describe))
+			}
+		})
+	}
+}

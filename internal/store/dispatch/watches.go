@@ -24,6 +24,8 @@ const (
 	// cursorPeriod is how often a cursor is saved if no answer is.
 	cursorPeriod = 10 * time.Second
 	maxTrouble   = 300
+	// shortVersion is how long a version must last for its successor to interrupt a check.
+	shortVersion = 2 * time.Second
 )
 
 // watchLink is what a chain's follower has been told of watches, and has reported.
@@ -73,6 +75,8 @@ type heard struct {
 	terms common.Hash
 	at    order.BlockRef
 	stamp time.Duration
+	// renewedAt, unless zero, is when an answer last brought a new version.
+	renewedAt time.Duration
 }
 
 func (w *watchState) name() string { return w.Watch.Watch.Name }
@@ -208,8 +212,16 @@ func (l *Leader) isOvertaken(w *watchState, s order.Subject, report *wire.Resolv
 // hearAnswer completes an answer as the log is to have it, and reports whether the log needs it.
 func (l *Leader) hearAnswer(w *watchState, a *wire.Answer, report *wire.Resolved) (needed bool) {
 	l.completeAnswer(w.Watch.Watch, a)
-	w.heard[a.Subject] = heard{a.Terms, report.At, min(report.Stamp, l.now.Monotonic)}
 	w.answered(a.Subject, report.At.Number)
+	renewedAt := w.lastHeard(a.Subject).renewedAt
+	if record := w.Subject(a.Subject); record != nil && a.Kind == wire.OwesOrder && a.Version != record.Version {
+		if l.outrunsCheck(w, record, a) {
+			w.ask(wire.Due{Subject: a.Subject, MinBlock: report.At.Number})
+			return false
+		}
+		renewedAt = l.now.Monotonic
+	}
+	w.heard[a.Subject] = heard{a.Terms, report.At, min(report.Stamp, l.now.Monotonic), renewedAt}
 	plan := l.ledger.Plan(w.Watch, report.At, a, l.now.Wall)
 	if plan.Action != subject.None && l.room(a.Spec, ledger.WatchToken(w.name())) != 0 {
 		a.NoRoom = true
@@ -218,6 +230,14 @@ func (l *Leader) hearAnswer(w *watchState, a *wire.Answer, report *wire.Resolved
 	w.noteExpiry(a, report.At.Number, l.now.Wall)
 	// The ledger does not yet show what an answer that is on its way will do.
 	return plan.Changes(w.Subject(a.Subject)) || w.applying[a.Subject] > 0
+}
+
+// outrunsCheck reports whether a new version must wait for the end of its run's check. It does if the last one was short,
+// and it changes no condition or intent. Otherwise dust in every block would put a trade off for ever. See journal/bug-864-dust-puts-off-a-liquidation.md.
+func (l *Leader) outrunsCheck(w *watchState, record *subject.Record, a *wire.Answer) bool {
+	run, renewedAt := record.RunOf(record.Version), w.lastHeard(a.Subject).renewedAt
+	return run != nil && record.State == order.Armed && run.Intent == a.Intent && w.applying[a.Subject] == 0 &&
+		renewedAt != 0 && l.now.Monotonic-renewedAt < shortVersion && l.schedule.ChecksSameConditions(run.ID, a.Spec)
 }
 
 // completeAnswer gives an order its present meaning, and the answer its digest. Builds may differ in that, so the log carries it.

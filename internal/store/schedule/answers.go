@@ -129,6 +129,12 @@ func (s *Scheduler) RunQueued(id order.ID, now Clock) {
 	}
 }
 
+// ChecksSameConditions reports whether a lane is checking an order just now, and other terms would bring it no new condition.
+func (s *Scheduler) ChecksSameConditions(id order.ID, terms *order.Spec) bool {
+	t := s.tickets[id]
+	return t != nil && t.state == inHand && sameConditions(t.order.Spec, terms)
+}
+
 // sleepsForAnswer reports whether it has put a ticket to sleep for that.
 func (s *Scheduler) sleepsForAnswer(t *Ticket) bool {
 	if !order.IsRunKey(t.order.Spec.Key) {
