@@ -100,7 +100,7 @@ type Lane struct {
 	MinedNonce uint64 `json:"mined_nonce"`
 	// NextNonce is the first nonce that is not journaled.
 	NextNonce uint64 `json:"next_nonce"`
-	// Balance is left out until it has been read.
+	// Balance is left out until it has been read, and once the key is retired.
 	Balance  Amount    `json:"balance,omitzero"`
 	Blocking *Blocking `json:"blocking,omitzero"`
 	// LastsMS is how long the balance lasts at its present pace, without top-ups. It is absent while no pace is known.

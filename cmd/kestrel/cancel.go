@@ -28,13 +28,18 @@ type cancelCommand struct {
 	apiFlags
 }
 
-func (c *cancelCommand) Run(ctx context.Context) error {
+func (c *cancelCommand) Validate() error {
 	switch {
 	case (len(c.Keys) == 0) == (c.Prefix == ""):
 		return errors.New("give either keys or a --prefix that is not empty")
 	case slices.Contains(c.Keys, ""):
 		return errors.New("one of the keys is empty, so nothing was sent")
-	case c.Prefix != "":
+	}
+	return nil
+}
+
+func (c *cancelCommand) Run(ctx context.Context) error {
+	if c.Prefix != "" {
 		if !c.Yes {
 			if err := c.withClient(func(api *client.Client) error { return c.confirm(ctx, api) }); err != nil {
 				return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
@@ -17,8 +18,12 @@ func TestTheCommandReadsNumbersAsDecimal(t *testing.T) {
 
 // A script takes status 1 of a wait for an order that has failed.
 func TestEveryUsageErrorHasTheSameExitStatus(t *testing.T) {
-	for _, wrong := range [][]string{{"--timeout", "5s", "--timeout", "9s"}, {"--timeout", "soon"}, {"--unknown"}} {
-		command := exec.CommandContext(t.Context(), devnettest.Binary(t), append([]string{"order", "k", "--wait", "confirmed"}, wrong...)...)
+	const wait = "order k --wait confirmed "
+	for _, wrong := range []string{
+		wait + "--timeout 5s --timeout 9s", wait + "--timeout soon", wait + "--unknown", "order", "order --wait confirmed", "cancel", "cancel a --prefix b",
+		"submit", "submit f.json --key k", "watch add w --chain-id 9001",
+	} {
+		command := exec.CommandContext(t.Context(), devnettest.Binary(t), strings.Fields(wrong)...)
 		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 80 {
 			t.Errorf("%v: %v: %s", wrong, err, output)
 		}

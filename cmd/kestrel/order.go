@@ -23,12 +23,16 @@ type orderCommand struct {
 	apiFlags
 }
 
-func (c *orderCommand) Run(ctx context.Context) error { return ofWait(c.Wait, c.run(ctx)) }
-
-func (c *orderCommand) run(ctx context.Context) error {
+func (c *orderCommand) Validate() error {
 	if (c.Key == "") == (c.Tx == nil) {
 		return errors.New("give either a key or --tx")
 	}
+	return nil
+}
+
+func (c *orderCommand) Run(ctx context.Context) error { return ofWait(c.Wait, c.run(ctx)) }
+
+func (c *orderCommand) run(ctx context.Context) error {
 	return c.withClient(func(api *client.Client) error {
 		order, err := c.find(ctx, api)
 		if err != nil {

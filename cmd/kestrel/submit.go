@@ -48,17 +48,23 @@ type feedFlags struct {
 	ID     *string `json:"id,omitzero" placeholder:"TEXT" help:"What to ask that source for."`
 }
 
+func (c *submitCommand) Validate() error {
+	switch flagged := c.Order != (orderFlags{}); {
+	case flagged && c.File != "":
+		return errors.New("give a file or an order's flags, not both")
+	case !flagged && c.File == "":
+		return errors.New("give a file of orders, '-' for standard input, or --key, --chain-id and --to")
+	}
+	return nil
+}
+
 func (c *submitCommand) orders() ([]client.Encoded, error) {
 	var text []byte
 	var err error
-	switch flagged := c.Order != (orderFlags{}); {
-	case flagged && c.File != "":
-		return nil, errors.New("give a file or an order's flags, not both")
-	case flagged:
+	switch c.File {
+	case "":
 		text, err = json.Marshal(c.Order)
-	case c.File == "":
-		return nil, errors.New("give a file of orders, '-' for standard input, or --key, --chain-id and --to")
-	case c.File == "-":
+	case "-":
 		text, err = orderfile.Read(os.Stdin)
 	default:
 		var file *os.File

@@ -122,10 +122,14 @@ type watchAddCommand struct {
 	apiFlags
 }
 
-func (c *watchAddCommand) Run(ctx context.Context) error {
+func (c *watchAddCommand) Validate() error {
 	if c.Contract == nil || c.Event == nil || c.Subject == nil || c.FromBlock == nil || c.Resolver == nil {
 		return errors.New("give --contract, --event, --subject, --from-block and --resolver")
 	}
+	return c.watchFlags.Validate()
+}
+
+func (c *watchAddCommand) Run(ctx context.Context) error {
 	return c.withClient(func(api *client.Client) error {
 		return c.save(ctx, &c.apiFlags, api, client.PreviewInput{Definition: c.over(client.WatchDefinition{Name: c.Name, ChainID: c.ChainID})}, api.AddWatch)
 	})

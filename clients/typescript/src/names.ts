@@ -20,4 +20,4 @@ export const snakeCase = remembering((name) => name.replace(/[A-Z]/g, (letter) =
 export const camelCase = remembering((name) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase()));
 
 /** The fields whose 64 bits a caller chooses. Each is a number, or a bigint where that would not be exact. */
-export const revisions = new Set(["revision", "newestRevision"]);
+export const revisions = new Set(["revision", "newestRevision", "firedRevision"]);

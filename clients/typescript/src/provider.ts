@@ -86,8 +86,10 @@ export class KestrelProvider implements Eip1193Provider {
   readonly #turns?: Turns;
 
   constructor(kestrel: Kestrel, config: ProviderConfig) {
-    const { job, chainId, signer, repeats = false, ordered = true } = config;
-    this.#config = config;
+    const { job, signer, repeats = false, ordered = true } = config;
+    const chainId = Number(config.chainId); // The environment gives a string, and ethers a bigint.
+    if (!Number.isSafeInteger(chainId) || chainId < 1) throw new TypeError("`chainId` must be a whole number above 0");
+    this.#config = { ...config, chainId };
     this.#account = signer ?? config.guard;
     if (!job || !this.#account) throw new TypeError("a KestrelProvider needs a job, and a signer or a guard");
     this.#endpoint = new Endpoint(config.rpc, chainId);

@@ -238,7 +238,7 @@ export interface Story {
   /**
    * `firedRevision` is the revision that it fired, if the stop has been revised since.
    */
-  firedRevision?: number;
+  firedRevision?: number | bigint;
   /**
    * `unreadMs` is for how long no trigger on its chain had been read until shortly before, as in an outage. The stop may have fired that much late.
    */
@@ -949,7 +949,7 @@ export interface Lane {
    */
   nextNonce: number;
   /**
-   * `balance` is left out until it has been read.
+   * `balance` is left out until it has been read, and once the key is retired.
    */
   balance?: bigint;
   blocking?: Blocking;

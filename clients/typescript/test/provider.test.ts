@@ -263,6 +263,16 @@ test("an endpoint of another chain is refused before anything is sent", async ()
   assert((await kestrel.list(config.job).next()).done);
 });
 
+test("a `chainId` may be text or a bigint", async () => {
+  for (const chainId of ["9001", 9001n] as unknown as number[]) {
+    const { trade, job } = newTrader();
+    const { request } = new KestrelProvider(kestrel, { ...job({ signer }), chainId });
+    assert.equal(await request({ method: "eth_chainId" }), "0x2329");
+    await request(sendOf(trade(1n)));
+  }
+  assert.throws(() => new KestrelProvider(kestrel, { ...newTrader().job({ signer }), chainId: Number.NaN }), /chainId/);
+});
+
 test("no error holds the endpoint's password or key", async (t) => {
   const endpoint = await startEndpoint(t, chain.rpc[0]);
   const rpc = `${endpoint.rpc}/v2/PATHKEY1?key=QUERYKEY`;

@@ -273,9 +273,16 @@ test("a gateway's 404 ends only a stream that never opened", async (t) => {
 test("a revision above 2^53 is read and sent exactly", async (t) => {
   const revision = 1_799_521_860_000_000_001n;
   const detail = `{"revision":${revision}}`;
-  const shown = `{"key":"${order.key}","revision":${revision},"newest_revision":${revision + 1n},"detail":${JSON.stringify(detail)},"tries":[{"revision":9007199254740991}]}`;
+  const shown = `{"key":"${order.key}","revision":${revision},"newest_revision":${revision + 1n},"story":{"fired_revision":${revision}},"detail":${JSON.stringify(detail)},"tries":[{"revision":9007199254740991}]}`;
   const { kestrel, seen } = await cluster(t, [(response) => response.end(shown), stream(`data: ${shown}\n\n`, hang)]);
-  const want = { key: order.key, revision, newestRevision: revision + 1n, detail, tries: [{ revision: 2 ** 53 - 1 }] };
+  const want = {
+    key: order.key,
+    revision,
+    newestRevision: revision + 1n,
+    story: { firedRevision: revision },
+    detail,
+    tries: [{ revision: 2 ** 53 - 1 }],
+  };
   assert.deepEqual(await kestrel.submit({ ...order, revision }), want);
   assert.match(seen[0]?.body ?? "", new RegExp(`"revision":"${revision}"`));
   for await (const event of kestrel.events()) {

@@ -45,6 +45,9 @@ func laneOf(shard int, view *wire.LaneView) client.Lane {
 	if view.HasBalance() {
 		lane.Balance = client.Amount(l.Balance.Dec())
 	}
+	if view.Retired {
+		lane.Advice = ""
+	}
 	if t := view.Treasury; t != nil {
 		lane.Treasury = &client.Treasury{Paid: client.Amount(t.Paid.Dec()), DailyCap: client.Amount(t.DailyCap.Dec())}
 	}

@@ -87,8 +87,16 @@ func (s *server) isUnhalted(x *exchange, o *order.Order) bool {
 	if own == nil {
 		return false
 	}
-	i := findLane(own, o.Slot().Lane)
-	return i >= 0 && own.Lanes[i].Lane.Halt == "" && s.chainOf(o.Spec.ChainID, overviews).Halt == ""
+	found := false
+	for i := range own.Lanes {
+		// A shrunk order no longer names its signer, so any of the chain's lanes may be its own.
+		if lane := &own.Lanes[i].Lane; lane.ID == o.Slot().Lane || o.Shrunk != nil && lane.ID.ChainID == o.Spec.ChainID {
+			if found = true; lane.Halt != "" {
+				return false
+			}
+		}
+	}
+	return found && s.chainOf(o.Spec.ChainID, overviews).Halt == ""
 }
 
 // sendExplained reads the order again, since the operator may have confirmed it before ending the halt.

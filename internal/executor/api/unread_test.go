@@ -30,3 +30,14 @@ func TestAFigureThatWasNeverReadIsNotShownAsZero(t *testing.T) {
 		}
 	}
 }
+
+// Bug 895.
+func TestARetiredKeyShowsNoBalance(t *testing.T) {
+	r := newRig(t, 1)
+	o := overviewOf(0)
+	o.Lanes[0].Lane.Started, o.Lanes[0].Lane.Balance[0], o.Lanes[0].Retired, o.Lanes[0].Health = true, 100, true, wire.Draining
+	r.always(wire.Reply{Overview: o})
+	if lane := as[client.LaneList](t, r.expect("GET /v1/lanes", "", http.StatusOK, "")).Lanes[0]; lane.Balance != "" || lane.Advice != "" {
+		t.Errorf("it shows %+v", lane)
+	}
+}

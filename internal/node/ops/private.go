@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -18,12 +19,24 @@ func PublicScrape(r *http.Request) bool {
 		return false
 	}
 	peer, _, _ := net.SplitHostPort(r.RemoteAddr) // The server wrote it.
-	forwarded := strings.ReplaceAll(strings.Join(r.Header.Values("X-Forwarded-For"), " "), ",", " ")
-	return slices.ContainsFunc(append(strings.Fields(forwarded), peer), func(host string) bool {
+	return slices.ContainsFunc(append(callers(r.Header), peer), func(host string) bool {
 		ip, _ := netip.ParseAddr(host) // What does not parse is not private.
 		ip = ip.Unmap()
 		return !ip.IsLoopback() && !ip.IsPrivate() && !ip.IsLinkLocalUnicast() && !sharedRange.Contains(ip)
 	})
+}
+
+// forwardedFor finds a caller in the header of RFC 7239, without its quotes, brackets and port.
+var forwardedFor = regexp.MustCompile(`(?i)\bfor="?(?:\[([^\]]*)|([^":;, ]*))`)
+
+// callers returns those whom proxies say that they have passed a request on for.
+func callers(header http.Header) []string {
+	listed := slices.Concat(header.Values("X-Forwarded-For"), header.Values("X-Real-IP"))
+	hosts := strings.Fields(strings.ReplaceAll(strings.Join(listed, " "), ",", " "))
+	for _, match := range forwardedFor.FindAllStringSubmatch(strings.Join(header.Values("Forwarded"), ","), -1) {
+		hosts = append(hosts, match[1]+match[2])
+	}
+	return hosts
 }
 
 // keptPrivate refuses public scrapes of a port that listens on every interface. Whoever names one

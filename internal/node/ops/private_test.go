@@ -3,6 +3,7 @@ package ops
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 )
 
@@ -24,6 +25,26 @@ func TestOnlyPrivateAddressesScrapeFreely(t *testing.T) {
 		request.Header.Set("X-Forwarded-For", c.forwarded)
 		if PublicScrape(request) != c.public {
 			t.Errorf("%+v", c)
+		}
+	}
+}
+
+// Bug 908.
+func TestEachOfAProxysHeadersNamesItsCaller(t *testing.T) {
+	for line, public := range map[string]bool{
+		"X-Real-IP: 203.0.113.7":                             true,
+		"X-Real-IP: 10.0.0.7":                                false,
+		"Forwarded: for=203.0.113.7;proto=https":             true,
+		`Forwarded: for=10.0.0.7, For="[2001:db8::17]:4711"`: true,
+		"Forwarded: for=_hidden":                             true,
+		`Forwarded: for="10.0.0.7:80";by=203.0.113.1`:        false,
+		`Forwarded: proto=https;for="[fd00::1]"`:             false,
+	} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/metrics", nil)
+		name, value, _ := strings.Cut(line, ": ")
+		request.RemoteAddr = "127.0.0.1:1"
+		if request.Header.Set(name, value); PublicScrape(request) != public {
+			t.Errorf("%s: public should be %t", line, public)
 		}
 	}
 }
