@@ -24,4 +24,4 @@ Once any endpoint has refused a call for its content, it is `unincludable` only 
 
 **What it costs.** With two endpoints, a call that one refuses and that miners also shun goes on until its deadline, with growing rests.
 
-**What is left.** The words are the holder's own, so a new holder starts without them. If it then hears only an endpoint that acknowledges and drops, it blames the call as it would with no cap at all.
+**What is left.** The words are the holder's own, so a new holder starts without them. [Bug 896](bug-896-a-dropped-call-is-charged.md) covers an endpoint that acknowledges and drops, where its pool shows that.

@@ -434,6 +434,7 @@ func (l *Lane) notePending(pending order.Nonce, askedAt time.Duration) (gap bool
 		return false
 	}
 	l.world.Missed()
+	first.Dropped(&l.view)
 	l.resendFrom(pending)
 	b.window, b.misses = gapWindow, b.misses+1
 	return true

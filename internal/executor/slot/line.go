@@ -78,7 +78,7 @@ func (l *Line) Take(s *Slot, o *order.Order, v *View) bool {
 	}
 	was := *s
 	*s = Slot{Order: o, Attempt: attempt, AnsweredAt: was.AnsweredAt, raisedAt: was.raisedAt, AwaitedTag: was.AwaitedTag, signedAt: was.signedAt}
-	s.clock, s.doubtful, s.LearntAt = &l.clock, was.doubtful, v.Now
+	s.clock, s.doubtful, s.droppedIn, s.LearntAt = &l.clock, was.doubtful, was.droppedIn, v.Now
 	s.Gas, s.passes = s.Call().Fees.Gas, l.passes+int(int64(attempt.Checked.Number-v.Cursor))
 	s.tooLateFor = attempt.Checked.Number
 	if !o.IsCarrier() { // Its bump takes few calls for so many orders, and had better be early. See journal/distance-from-the-floor.md.

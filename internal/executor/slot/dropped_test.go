@@ -1,0 +1,38 @@
+package slot
+
+import (
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
+
+// Bug 896.
+func TestADroppedCallIsBlamedOnlyOnceMinersHaveHadItOrItRepeats(t *testing.T) {
+	for name, c := range map[string]struct {
+		keptFor                    int
+		repeats, othersRun, blamed bool
+	}{
+		"it is kept only at the end":        {keptFor: 2, othersRun: true},
+		"it has been kept for a turn":       {keptFor: 40, blamed: true},
+		"it is dropped again, as all are":   {repeats: true},
+		"it is dropped again, and no other": {repeats: true, othersRun: true, blamed: true},
+	} {
+		r := newRig(fast)
+		r.takes = func(*order.Order) bool { return false }
+		s := r.open(order.Spec{})
+		for i := range 60 {
+			if r.block(); i < 60-c.keptFor {
+				s.Dropped(&r.View)
+			}
+		}
+		if c.repeats {
+			s.Order.Tries = []order.Try{{Failure: order.Failure{Reason: order.Delayed}, Inclusion: order.Inclusion{Block: order.BlockRef{Number: 1}}}}
+		}
+		if c.othersRun {
+			r.Progress.MinedCall = r.Cursor
+		}
+		if r.line.wasShunned(s, &r.View) != c.blamed {
+			t.Errorf("%s: blamed is %v", name, !c.blamed)
+		}
+	}
+}
