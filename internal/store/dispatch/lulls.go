@@ -21,6 +21,10 @@ type lull struct {
 	readIn uint64
 	readAt time.Duration
 	begun  bool
+	// doubted means that the reading after that came late, and may only have waited for this leader.
+	doubted bool
+	// goesOn means that the last observation read nothing.
+	goesOn bool
 	// The last such time was from and to these. readSince has the calls that have been read since, and is nil after unreadLasts.
 	from, to  order.Time
 	endedAt   time.Duration
@@ -29,12 +33,12 @@ type lull struct {
 	delayed bool
 }
 
-// lullOf returns a chain's. A term's goes on from the last observation that the ledger has.
+// lullOf returns a chain's. A term's goes on from the last reading that the ledger knows of.
 func (l *Leader) lullOf(c *chainState) *lull {
 	u := &c.lull
 	if !u.begun {
-		since := l.now.Wall.Sub(cmp.Or(l.ledger.ObservedAt(c.state.ID), l.now.Wall))
-		u.begun, u.readIn, u.readAt = true, c.state.Cursor.Number, l.now.Monotonic-since
+		last := l.ledger.LastRead(c.state.ID)
+		u.begun, u.readIn, u.readAt = true, last.Block, l.now.Monotonic-l.now.Wall.Sub(cmp.Or(last.At, l.now.Wall))
 	}
 	return u
 }
@@ -47,26 +51,32 @@ func (l *Leader) unreadBefore(c *chainState, block uint64) time.Duration {
 	if blocks := block - min(u.readIn, block); float64(blocks)*c.profile.BlockTime.Seconds() < gap.Seconds() {
 		gap = time.Duration(blocks) * c.profile.BlockTime
 	}
-	if gap <= max(leastUnread, 2*c.profile.BlockTime) {
+	if gap <= c.longestRead() {
 		return 0
 	}
 	return gap
 }
 
+// longestRead is the longest time between two readings that is no lull.
+func (c *chainState) longestRead() time.Duration { return max(leastUnread, 2*c.profile.BlockTime) }
+
 // noteReadings takes an observation, and those of its readings that fire stops. One that leaves no call unanswered, as while all stops
 // are blocked, counts as a reading.
 func (l *Leader) noteReadings(c *chainState, seen *wire.Observation, firing []wire.Reading) {
 	u, now := l.lullOf(c), l.now.Monotonic
-	if len(seen.Readings) == 0 && (seen.At == (order.BlockRef{}) || seen.Book.Oldest > 0) {
+	if u.goesOn = len(seen.Readings) == 0 && (seen.At == (order.BlockRef{}) || seen.Book.Oldest > 0 || seen.Book.Inherited); u.goesOn {
 		return
 	}
-	if gap := l.unreadBefore(c, seen.At.Number); gap > 0 {
+	gap := l.unreadBefore(c, seen.At.Number)
+	if gap > 0 {
 		u.from, u.to, u.endedAt, u.readSince = l.now.Wall.Add(-gap), l.now.Wall, now, map[common.Hash]bool{}
 	} else if now-u.endedAt > unreadLasts {
 		u.readSince = nil
 	}
 	if seen.At.Number != u.readIn {
-		u.readIn, u.readAt = seen.At.Number, now
+		if u.doubted = !u.doubted && gap == 0 && now-u.readAt > c.longestRead(); !u.doubted {
+			u.readIn, u.readAt = seen.At.Number, now
+		}
 	}
 	u.delayed = u.delayed && c.firing.proposed
 	if u.readSince == nil {
@@ -76,6 +86,14 @@ func (l *Leader) noteReadings(c *chainState, seen *wire.Observation, firing []wi
 	for i := range seen.Readings {
 		u.readSince[seen.Readings[i].Probe] = true
 	}
+}
+
+// lastRead returns what the next leader could not tell from the time of a chain's last observation, or zero.
+func (l *Leader) lastRead(c *chainState) ledger.LastRead {
+	if u := &c.lull; (u.goesOn || u.doubted) && l.ledger.Version() >= ledger.LastReadFrom {
+		return ledger.LastRead{At: l.now.Wall.Add(u.readAt - l.now.Monotonic), Block: u.readIn}
+	}
+	return ledger.LastRead{}
 }
 
 // holdupsOfWake goes with an operation that queues blocked stops. Their sift may be answered before any trigger is read again.

@@ -136,7 +136,7 @@ func (l *Leader) isUnderpriced(ln *laneState) bool {
 
 // worthTelling returns nil unless there is something to tell, and a ledger to take it.
 func (l *Leader) worthTelling(t ledger.Holdups) *ledger.Holdups {
-	if len(t.Orders) == 0 && len(t.Spells) == 0 && t.UnreadTo == 0 || l.ledger.Version() < order.StoriesFrom {
+	if len(t.Orders) == 0 && len(t.Spells) == 0 && t.UnreadTo == 0 && t.LastRead.At == 0 || l.ledger.Version() < order.StoriesFrom {
 		return nil
 	}
 	return new(t)
@@ -182,7 +182,7 @@ func (l *Leader) holdupsOfRulings(rulings []ledger.Ruling) *ledger.Holdups {
 
 // holdupsOfChain goes with an operation that may fire a chain's stops, or end the waits of its signed orders.
 func (l *Leader) holdupsOfChain(c *chainState) *ledger.Holdups {
-	var t ledger.Holdups
+	t := ledger.Holdups{LastRead: l.lastRead(c)}
 	for _, ln := range c.lanes {
 		t.Spells = append(t.Spells, ln.spells...)
 	}

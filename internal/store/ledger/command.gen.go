@@ -280,8 +280,8 @@ func (z *Grant) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Holdups) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Orders)))
 	for za0001 := range z.Orders {
 		// array header, size 3
@@ -316,6 +316,14 @@ func (z *Holdups) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "UnreadTo")
 		return
 	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.LastRead.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastRead", "At")
+		return
+	}
+	o = msgp.AppendUint64(o, z.LastRead.Block)
 	return
 }
 
@@ -420,6 +428,40 @@ func (z *Holdups) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRead")
+			return
+		}
+		for zb0005 > 0 {
+			bts, err = z.LastRead.At.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRead", "At")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			z.LastRead.Block, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastRead", "Block")
+				return
+			}
+			if zb0005--; zb0005 == 0 {
+				break
+			}
+			for ; zb0005 > 0; zb0005-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -442,7 +484,7 @@ func (z *Holdups) Msgsize() (s int) {
 	for za0002 := range z.Spells {
 		s += z.Spells[za0002].Msgsize()
 	}
-	s += z.UnreadFrom.Msgsize() + z.UnreadTo.Msgsize()
+	s += z.UnreadFrom.Msgsize() + z.UnreadTo.Msgsize() + 1 + z.LastRead.At.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -504,6 +546,63 @@ func (z *KeyMove) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *KeyMove) Msgsize() (s int) {
 	s = 1 + z.Lane.Msgsize() + z.To.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *LastRead) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.At.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "At")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Block)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LastRead) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.At.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "At")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Block, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Block")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *LastRead) Msgsize() (s int) {
+	s = 1 + z.At.Msgsize() + msgp.Uint64Size
 	return
 }
 

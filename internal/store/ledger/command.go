@@ -11,7 +11,7 @@ import (
 
 //go:generate go tool msgp -io=false -tests=false -o command.gen.go
 //msgp:replace common.Address with:packedAddress
-//msgp:vartuple Shrink Archived Holdups Waited Spell Rehearsed Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
+//msgp:vartuple LastRead Shrink Archived Holdups Waited Spell Rehearsed Wake Woken Command Op KeyMove Submission Grant Stall Ruling SourceFault Privacy
 //msgp:ignore Outcome Change Followed
 
 // Command is one log entry. Even one without operations moves time on.
@@ -116,6 +116,14 @@ type Holdups struct {
 	Spells []Spell
 	// None of that chain's triggers was read from UnreadFrom to UnreadTo, and the operation fires or wakes stops at their first reading since.
 	UnreadFrom, UnreadTo order.Time
+	// LastRead goes with an observation that has not ended a time without readings. It counts from version 9.
+	LastRead LastRead
+}
+
+// LastRead is when a chain's triggers were last read, and at which block.
+type LastRead struct {
+	At    order.Time
+	Block uint64
 }
 
 // Waited is what an order has met in the queue.

@@ -79,6 +79,9 @@ func (l *Ledger) observe(seen *wire.Observation) *Followed {
 	if l.version >= order.StoriesFrom {
 		c.ObservedAt = l.now
 	}
+	if l.version >= LastReadFrom {
+		c.LastRead = l.telling.LastRead
+	}
 	followed := l.believe(c, seen)
 	l.endAdoptedAgain(c)
 	l.reviewDoubts(c)

@@ -833,8 +833,8 @@ func (z *causeRecord) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 28
+	o = append(o, 0xdc, 0x0, 0x1c)
 	o = msgp.AppendBool(o, z.Restarted)
 	o = msgp.AppendUint64(o, z.RestartWindowEnd)
 	o = msgp.AppendUint64(o, z.Fork)
@@ -916,6 +916,11 @@ func (z *chainRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.ObservedAt.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ObservedAt")
+		return
+	}
+	o, err = z.LastRead.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "LastRead")
 		return
 	}
 	return
@@ -1211,6 +1216,14 @@ func (z *chainRecord) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.LastRead.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastRead")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1237,7 +1250,7 @@ func (z *chainRecord) Msgsize() (s int) {
 	for za0003 := range z.Unjudged {
 		s += z.Unjudged[za0003].Msgsize()
 	}
-	s += z.LostHistory.Msgsize() + msgp.Uint64Size + z.BeforeRestart.Msgsize() + z.FencePassedAt.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.ObservedAt.Msgsize()
+	s += z.LostHistory.Msgsize() + msgp.Uint64Size + z.BeforeRestart.Msgsize() + z.FencePassedAt.Msgsize() + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + z.ObservedAt.Msgsize() + z.LastRead.Msgsize()
 	return
 }
 

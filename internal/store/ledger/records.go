@@ -122,6 +122,8 @@ type chainRecord struct {
 	CaughtUp, Interrupted bool
 	// ObservedAt tells the next leader how long an outage has been. It is kept from version 8.
 	ObservedAt order.Time
+	// LastRead, unless zero, tells it instead, since the last observation read no trigger. It is kept from version 9.
+	LastRead LastRead
 }
 
 // Coverage is how far the blocks of a chain are accounted for, as to one other shard.

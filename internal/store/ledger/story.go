@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -137,8 +138,14 @@ func During(spells []Spell, signer common.Address, from, to order.Time) order.Wa
 	return t.Pack()
 }
 
-// ObservedAt returns when a chain's follower was last heard, or zero if that is not known.
-func (l *Ledger) ObservedAt(chainID uint64) order.Time { return l.chains[chainID].ObservedAt }
+// LastReadFrom is the first version that tells an observation from a reading.
+const LastReadFrom = 9
+
+// LastRead returns when a chain's triggers were last read. Its time is zero if that is not known.
+func (l *Ledger) LastRead(chainID uint64) LastRead {
+	c := l.chains[chainID]
+	return cmp.Or(c.LastRead, LastRead{c.ObservedAt, c.Cursor.Number})
+}
 
 // fireAs queues a stop that a reading has fired. The reading's block may be past the cursor, or before it.
 func (l *Ledger) fireAs(o *order.Order, reading *wire.Reading, at, cursor uint64) {
