@@ -9,12 +9,26 @@
 
 Neither changes an entry's effect, so neither needs a version. Neither costs anything, and neither was timed on real processes. No judge saw them, since the simulation's books are small.
 
+## Cut into steps
+
+With [bug 832](bug-832-a-new-leader-and-a-long-queue.md), the leader's own walks became chores, of which a step does 1,024 visits. None was timed by itself, unless a figure is given.
+
+| Walk | Now |
+|---|---|
+| The failing orders when one of their kind gets through, the silent ones after an outage, and those that wait for a source that has mended | A sweep. One that is asked for while the last goes on is left out, since each of those orders has its own turn or timer too. |
+| Each second, the exclusive orders that name a signer, and the whole queue while only `named_only` lanes work | A sweep, of an index of the orders that name one |
+| The sleepers that waited for a block or a keeper | A part in each step |
+| A market's book, for a carrier's fellows, past any number that had left | Those are dropped as they are passed. |
+| The same book, at each batch that shows a rebound | 16,384 stops at a time, in turn |
+| The whole book, for `GET /v1/suspensions` | 8,192 orders in a step, and requests share a walk. A million take 0.65 s, while urgent orders are accepted within 24 ms. |
+| The newest page of events, decoded again for each stream | The last 16 pages are kept decoded. `TestStreamsShareTheDecodingOfEvents` |
+
+A sweep still begins by copying its list, which is eight bytes an order.
+
 ## Read, and left
 
-These are **open**, and none was measured. `TestOpenBug356AReadingVisitsNoStopThatRestsAfterItsCheck` shows the third.
+These are in the ledger, where a part for each entry would change an entry's effect. They are **open**, and none was measured. `TestOpenBug356AReadingVisitsNoStopThatRestsAfterItsCheck` shows the third.
 
 - A block with an outside transaction scans the open orders once, as does such news from another shard, and the reorg of a final block. Those are beyond the fault model.
-- Each change of a prerequisite's block marks all its dependents, which happens a few times in its life.
-- A reading visits the stops that rest after a failed check. Only those checked in the last 5 s do, and only until version 8, whose [blocked stops](blocked-stops.md) are out of the index.
-- Once a second the leader visits the queued exclusive orders that name a signer, and the whole queue while only `named_only` lanes work.
-- When an order of a failing kind gets through, the leader visits all that wait among the failing. A huge burst with a few sound orders repeats that often. It is the one to measure first.
+- Each change of a prerequisite's block marks all its dependents, which happens a few times in its life. Their reviews are bounded.
+- A reading visits the stops that rest after a failed check. Only those whose trigger was false in a check of the last 5 s do, since [blocked stops](blocked-stops.md) are out of the index.

@@ -19,6 +19,8 @@ import (
 const (
 	// maxCrossChecked is the most orders in one cross-check. Past maxAwaitingCrossCheck more are dropped, to be asked for again.
 	maxCrossChecked, maxAwaitingCrossCheck = 64, 1024
+	// maxCrossCheckedBytes is the size past which one takes no more orders.
+	maxCrossCheckedBytes = 1 << 20
 	// slotOtherSenders is how many other addresses try a signed call. Its own could send it a moment ago.
 	slotOtherSenders = 2
 	// stopGrace is how long a signed stop's check may fail before it gets a no-op. It cannot go back to rest, as an
@@ -104,7 +106,10 @@ func (l *Lane) stepCrossChecks(h *crossChecks) {
 }
 
 func (l *Lane) fetchForCrossChecks(h *crossChecks) {
-	h.count = min(len(h.waiting), maxCrossChecked)
+	h.count = 0
+	for size := 0; h.count < min(len(h.waiting), maxCrossChecked) && size < maxCrossCheckedBytes; h.count++ {
+		size += h.waiting[h.count].item.Spec.Msgsize()
+	}
 	if h.kind == quota.Send {
 		h.count = min(h.count, max(l.recheckRoom(), 1))
 	}

@@ -172,3 +172,62 @@ func TestSeedsWithTinyLimits(t *testing.T) {
 	t.Run("plain", func(t *testing.T) { sweep(t, *seedCount/20, story) })
 	t.Run("guarded", func(t *testing.T) { sweep(t, *seedCount/20, withGuard(story)) })
 }
+
+// Bug 832.
+func TestSuspensionsOfALongQueueAreCountedAndChangedInSteps(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.suspend(order.Suspension{Name: "all", ChainID: c.ID})
+		queued := w.pausedQueue(c, 400)
+		w.resume(c)
+		w.run(2 * time.Second)
+		w.suspend(order.Suspension{Name: "some", ChainID: c.ID, Prefix: "{p1}"})
+		w.run(time.Second)
+		var covered []int
+		for _, prefix := range []string{"{p2}", "{p3}3"} {
+			w.ask(wire.Request{Stopped: true, Proposed: &order.Suspension{ChainID: c.ID, Prefix: prefix}}, func(reply *wire.Reply) bool {
+				for _, view := range reply.Overview.Suspensions {
+					covered = append(covered, view.Covered)
+				}
+				return true
+			})
+			w.run(time.Millisecond)
+		}
+		w.await("the counts", func() bool { return len(covered) == 6 })
+		slices.Sort(covered)
+		require(slices.Equal(covered, []int{29, 100, 100, 100, 400, 400}), "they cover %v", covered)
+		w.liftAll(false)
+		w.confirms(queued...)
+	}, tinyLimits, threeKeys)
+}
+
+// Bug 832. The review reaches the older order of each pair last.
+func TestNoOrderPassesOneThatANewLeaderHasYetToTakeIn(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.suspend(order.Suspension{Name: "crowd", ChainID: c.ID, Prefix: "{p0}"})
+		w.pauseChain(c)
+		submit := func(position byte, priority order.Priority, count int) (last *order.Spec) {
+			var specs []*order.Spec
+			for range count {
+				last = w.newOrder(c, position)
+				last.Priority, last.Exclusive = priority, position == 1
+				specs = append(specs, last)
+			}
+			w.submit(specs...)
+			w.awaitState(order.Queued, specs...)
+			return last
+		}
+		submit(0, order.Urgent, 900)
+		older, urgent := submit(1, order.Urgent, 1), submit(2, order.Urgent, 1)
+		newer, normal := submit(1, order.Urgent, 1), submit(3, order.Normal, 1)
+		w.leader().kill()
+		w.await("a new leader", func() bool { return w.leader() != nil })
+		w.get(newer.Key, 0) // A read takes an order in at once.
+		w.get(normal.Key, 0)
+		w.resume(c)
+		w.confirms(older, urgent, newer, normal)
+		signedAt := func(spec *order.Spec) order.Time { return w.order(spec).Attempts[0].At }
+		require(signedAt(older) < signedAt(newer), "an exclusive order has passed an older one of its tag")
+		require(signedAt(urgent) <= signedAt(normal), "a normal order has passed an urgent one")
+		w.liftAll(true)
+	}, func(w *world) { w.limits, w.stepTime = schedule.Limits{Bytes: 1 << 20, Orders: 1}, 20*time.Millisecond })
+}

@@ -19,6 +19,9 @@
 //
 // TestWatchedSeeds and TestGuardedWatchedSeeds add a venue with stops on chain, and a watch of it (watches_test.go).
 //
+// TestSeedsWithTinyLimits has a few hundred orders reach the leader's limits on entries, messages and steps (bounds_test.go).
+// TestALeaderKnowsNothingThatANewOneWouldNot compares it with a second one that is built from its ledger (second_leader_test.go).
+//
 // TestEveryWaitEnds ties orders to each other on a chain whose finality is slow, and judges their waits (waits_test.go). It takes a twentieth of -seeds.
 //
 // -seeds sets the number for the first. The second takes a tenth of it, the third a hundredth for each fault, and the fourth a twentieth.

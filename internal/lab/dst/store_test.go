@@ -293,7 +293,7 @@ func (s *store) lead(event func(dispatch.Clock)) bool {
 	}
 	now, leader, before := s.clock(), s.leader, s.leader.Shuffled()
 	event(now)
-	s.alarm.set(leader.Step(now) - now.Monotonic)
+	s.alarm.set(max(leader.Step(now)-now.Monotonic, s.w.stepTime))
 	s.w.auditStep(leader.Shuffled() - before)
 	return true
 }

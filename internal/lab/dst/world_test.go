@@ -133,6 +133,8 @@ type world struct {
 	tuning    config.Tuning
 	// limits, unless zero, are every leader's.
 	limits schedule.Limits
+	// stepTime is the least time between two steps that a leader asks for.
+	stepTime time.Duration
 	// signerPolicy is stricter than the executors' policy, as after a change that only signers have.
 	policy, signerPolicy policy.Rules
 	// tradesForbidden means that it has at some time refused every trade.

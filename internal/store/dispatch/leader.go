@@ -131,6 +131,7 @@ type Leader struct {
 	quotas     quotas
 	witnessing witnessing
 	census     census
+	counting   counting
 	// nextToInherit is the first order that may be blocked without its chain's knowing.
 	nextToInherit order.ID
 	orphans       orphanSearch
@@ -301,6 +302,9 @@ func (l *Leader) Step(now Clock) time.Duration {
 		l.tick()
 	}
 	next := min(l.lastTick+tickPeriod, l.schedule.Wake(now))
+	if l.stepCounting() {
+		next = now.Monotonic
+	}
 	for _, c := range l.chains {
 		if !l.trusted() {
 			break

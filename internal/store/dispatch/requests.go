@@ -193,7 +193,7 @@ func (l *Leader) read(s *session, r *wire.Request) {
 	case r.Subjects != nil:
 		s.reply(r, l.subjects(r.Subjects))
 	case r.Stopped:
-		s.reply(r, &wire.Reply{Overview: l.countStopped(r.Proposed)})
+		l.countStopped(s, r)
 	case r.Slots != nil:
 		l.host.Scan(s.Peer, r)
 	case r.Overview:

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
-	"github.com/kestrel-perps/kestrel/internal/store/schedule"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -60,76 +58,4 @@ func (l *Leader) suspensionViews() (views []wire.SuspensionView) {
 		views = append(views, wire.SuspensionView{Suspension: s})
 	}
 	return views
-}
-
-// countStopped returns an overview whose suspensions have their counts, followed by the proposed one unless that is nil. It visits every unsigned order.
-func (l *Leader) countStopped(proposed *order.Suspension) *wire.Overview {
-	overview := l.Overview()
-	if proposed != nil {
-		overview.Suspensions = append(overview.Suspensions, wire.SuspensionView{Suspension: proposed})
-	}
-	if len(overview.Suspensions) == 0 {
-		return overview
-	}
-	counts := make([]stoppedCount, len(overview.Suspensions))
-	for i := range counts {
-		counts[i] = stoppedCount{l, &overview.Suspensions[i], map[order.ID]bool{}}
-	}
-	l.ledger.WalkUnsigned(1, math.MaxInt, func(o *order.Order) {
-		for i := range counts {
-			counts[i].add(o)
-		}
-	})
-	return overview
-}
-
-// stoppedCount fills in one suspension's counts.
-type stoppedCount struct {
-	*Leader
-	view *wire.SuspensionView
-	// follows holds what followsCancelled has found.
-	follows map[order.ID]bool
-}
-
-func (n *stoppedCount) add(o *order.Order) {
-	view, s := n.view, n.view.Suspension
-	if !s.Cancels(o, n.now.Wall) && n.followsCancelled(o) {
-		view.Dependents++
-	}
-	if s.Covers(o.Spec) {
-		view.Covered++
-	}
-	if !s.HasStopped(o, n.now.Wall) {
-		return
-	}
-	if !s.Cancels(o, n.now.Wall) {
-		view.Runs++
-	}
-	switch {
-	case s.Passed(o):
-		view.Stopped++
-		view.Passed++
-	case s.Failed(o), o.BlockedSince() != 0, n.isDisowned(o):
-		view.Failing++
-	default:
-		view.Stopped++
-	}
-}
-
-// followsCancelled reports whether an order waits, perhaps through others, for one that a lift would cancel.
-func (n *stoppedCount) followsCancelled(o *order.Order) bool {
-	if o.State != order.Waiting || !o.Dependency.Waits() {
-		return false
-	}
-	if _, known := n.follows[o.ID]; !known {
-		n.follows[o.ID] = false // They may form a ring.
-		p := n.ledger.Prerequisite(o)
-		n.follows[o.ID] = p != nil && (n.view.Suspension.Cancels(p, n.now.Wall) || n.followsCancelled(p))
-	}
-	return n.follows[o.ID]
-}
-
-func (n *stoppedCount) isDisowned(o *order.Order) bool {
-	_, standing := runAnswers{n.Leader}.Standing(o)
-	return standing == schedule.Unarmed
 }

@@ -20,7 +20,8 @@ const (
 type eventLog struct {
 	pages []eventPage
 	// taken is the number of the last event in a checkpoint. Its page takes no more.
-	taken uint64
+	taken   uint64
+	decoded decodedPages
 }
 
 // eventPage is encoded events, one after another. On disk it stands under the number of its last.
@@ -128,17 +129,16 @@ func (l *Ledger) LastEvent() uint64 { return l.meta.LastEvent }
 func (l *Ledger) RecentEvents(after uint64, limit int) ([]order.Event, bool) {
 	reply := wire.Reply{Cursor: after}
 	for _, page := range l.events.pages[l.events.after(after):] {
-		if !page.read(&reply, limit) {
+		if !readEvents(l.events.decoded.of(page), page.last, &reply, limit) {
 			break
 		}
 	}
 	return reply.Events, len(reply.Events) > 0 || after == l.meta.LastEvent
 }
 
-// read adds the page's events that follow the reply's cursor, and reports whether it wants more.
-func (p eventPage) read(reply *wire.Reply, limit int) bool {
-	events := p.decode()
-	before := p.last - uint64(len(events))
+// readEvents adds those of a page's events that follow the reply's cursor, and reports whether it wants more.
+func readEvents(events []order.Event, last uint64, reply *wire.Reply, limit int) bool {
+	before := last - uint64(len(events))
 	if reply.Cursor == wire.Oldest {
 		reply.Cursor = before
 	}
@@ -159,7 +159,7 @@ func scanEvents(view Disk, request *wire.Events, reply *wire.Reply) {
 		from = eventFloor(view) + 1
 	}
 	for key, value := range view.Scan(numberKey(tableEvents, from), []byte{tableEvents + 1}) {
-		if !(eventPage{lastNumber(key), value}).read(reply, PageSize(request.Limit)) {
+		if !readEvents(eventPage{data: value}.decode(), lastNumber(key), reply, PageSize(request.Limit)) {
 			return
 		}
 	}

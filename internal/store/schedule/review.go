@@ -65,7 +65,7 @@ func (s *Scheduler) ticketOf(o *order.Order) *Ticket {
 	t.chain.review.untaken[t.priority()]--
 	s.shuffled++
 	if story, begun := o.StorySoFar(); begun {
-		t.inherit(s.now.Wall.Sub(story.Until()), ledger.NewestCovering(s.suspensions, o.Spec), s.now.Wall)
+		s.inherit(t, story.Until())
 	}
 	return t
 }

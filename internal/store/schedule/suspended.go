@@ -57,11 +57,9 @@ func (s *Scheduler) Suspend(suspensions []*order.Suspension, now Clock) {
 			k.out[id] = rehearsal{}
 		}
 	}
-	for _, t := range s.asleep.Items() {
-		if t.isSuspended() {
-			s.enter(t, ready)
-		}
-	}
+	s.eras.now++
+	s.eras.ofSuspensions = s.eras.now
+	s.reviewEach(func(c *Chain) bool { return c.sleeping[wire.ForSuspension] > 0 })
 }
 
 func (t *Ticket) isSuspended() bool { return t.state == asleep && t.nap.reason == wire.ForSuspension }
@@ -175,6 +173,9 @@ func (s *Scheduler) rehearsed(c *Chain, finding *wire.Verdict) bool {
 	k, now, t := &c.rehearsals, s.now.Monotonic, s.tickets[finding.Order]
 	r, asked := k.out[finding.Order]
 	delete(k.out, finding.Order)
+	if t != nil {
+		s.renewNap(t) // The review may have yet to find that its suspension has gone.
+	}
 	if t == nil || !t.isSuspended() {
 		return asked
 	}

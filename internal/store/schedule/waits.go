@@ -17,7 +17,7 @@ const (
 	// A cause that accounts for less than briefWait goes with the checking and signing. Timelines lag by a tick, so it could be wrong.
 	briefWait = 50 * time.Millisecond
 	// An order that has left the queue unsigned is worth a write of its own if more than untoldWait would be unknown.
-	untoldWait = time.Second
+	untoldWait = 2 * briefWait
 )
 
 // period is a part of a timeline with one cause. A timeline is its newest period, and is nil while there has been no cause.
@@ -200,17 +200,21 @@ func faultOf(v *wire.Verdict) order.Cause {
 	return order.ByNoVerdict
 }
 
-// inherit accounts for a wait that ended as an order of an earlier term got its ticket. Only a pause and a suspension have left their dates.
-func (t *Ticket) inherit(unknown time.Duration, suspension *order.Suspension, now order.Time) {
-	var known time.Duration
-	if pausedAt := t.chain.review.pausedAt; suspension != nil {
-		known = min(now.Sub(suspension.Set.At), unknown)
-		t.timesheet.add(order.BySuspension, known)
-	} else if pausedAt != 0 {
-		known = min(now.Sub(pausedAt), unknown)
-		t.timesheet.add(order.ByPause, known)
+// inherit accounts for what an order of an earlier term has waited for since its story ends. From before this term, only a pause and a
+// suspension have left their dates. Its line's timeline has the rest.
+func (s *Scheduler) inherit(t *Ticket, from order.Time) {
+	a, until, since, cause := &t.timesheet, s.began.Wall, t.chain.review.pausedAt, order.ByPause
+	if suspension := ledger.NewestCovering(s.suspensions, t.order.Spec); suspension != nil {
+		until, since, cause = s.now.Wall, suspension.Set.At, order.BySuspension
+	} else {
+		a.since, a.in = s.began.Monotonic, nil
 	}
-	t.timesheet.add(order.ByUnknown, unknown-max(known, 0))
+	var known time.Duration
+	if since != 0 {
+		known = max(until.Sub(max(since, from)), 0)
+	}
+	a.add(cause, known)
+	a.add(order.ByUnknown, until.Sub(from)-known)
 }
 
 // Timesheet returns what a queued order has waited for, and whether that is anything but its checking and signing.
