@@ -15,3 +15,5 @@ The last needs one flag in the leader. Forgetting it is safe, since it goes to t
 **Cost.** An observation during an outage has 20 more bytes. After a quiet chain's silence, an outage's length may be one block too long.
 
 **Tests.** `TestAStopTellsOfAnOutageThroughAnElection` and `TestAStopTellsOfAPausedLeader`. On real processes the stories now give 23.8 s and 8.1 s.
+
+**The checker had the second mistake too.** It took that first report for a reading, and so allowed too little `unread_ms` in six seeds once the leader told the truth. It now counts such a report as the leader does.

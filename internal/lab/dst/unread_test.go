@@ -30,7 +30,7 @@ func (h *hindrances) lullsOf(chainID uint64) *lulls {
 // heard takes an observation that has reached a leader.
 func (k *checker) heard(s *store, seen *wire.Observation) {
 	quiet, now := k.hindrances.lullsOf(seen.ChainID), k.w.wall()
-	answersAll := seen.At != (order.BlockRef{}) && seen.Book.Oldest == 0
+	answersAll := seen.At != (order.BlockRef{}) && seen.Book.Oldest == 0 && !seen.Book.Inherited
 	counts := s.machine == k.w.leader() && s.ledger.Chain(seen.ChainID) != nil && seen.Epoch == s.ledger.Chain(seen.ChainID).Epoch
 	if !counts || len(seen.Readings) == 0 && !answersAll || seen.At.Number == quiet.block {
 		return
