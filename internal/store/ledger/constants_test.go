@@ -26,11 +26,11 @@ var recordConstants = flag.Bool("record-constants", false, "write what replicas 
 var local = []string{
 	"ledger.Format", "ledger.loadChunk", "ledger.entriesPerPage", "ledger.evictionsPerApply", "ledger.MaxIncludedBytes", "ledger.pagesPerShelf", "ledger.entriesPerShelf", "ledger.keptOverhead",
 	"ledger.eventPageBytes", "ledger.savedPagesKept", "ledger.expiriesPerCheckpoint", "ledger.sumsKept", "ledger.MaxPage", "ledger.MaxReplyBytes",
-	"wire.ReportPeriod", "ledger.readsPerPage", "ledger.keysPerPage",
+	"wire.ReportPeriod", "ledger.readsPerPage", "ledger.keysPerPage", "wire.SiftTimeout", "wire.slowSift", "wire.siftItems", "wire.siftBytes",
 }
 
-// gone are constants that no entry ever depended on, and that have been removed. This one only shaped a reply's suggestions.
-var gone = []string{"ledger.blockTimeSlack"}
+// gone are constants that no entry ever depended on, and that have been removed. They only shaped a reply's suggestions, and the pace of sifts.
+var gone = []string{"ledger.blockTimeSlack", "wire.ofConditions"}
 
 // constants returns a package's, each as it is written. One that repeats an expression has its place too.
 func constants(pkg, dir string) (lines []string) {
