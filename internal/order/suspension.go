@@ -128,5 +128,6 @@ func (s *Suspension) HasStopped(o *Order, now Time) bool {
 
 // Cancels reports whether a lift that cancels takes an order. It spares a watch's run, whose resolver knows whether another keeper has made that trade.
 func (s *Suspension) Cancels(o *Order, now Time) bool {
-	return !o.Ended() && s.HasStopped(o, now) && !IsRunKey(o.Spec.Key)
+	isRun := IsRunKey(o.Spec.Key) && HasWatchTag(o.Spec.Key) // Any client may start a key as a run's does.
+	return !o.Ended() && s.HasStopped(o, now) && !isRun
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/kestrel-perps/kestrel/client"
+	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -50,13 +51,21 @@ func troublesOf(status *client.Status, overviews []*wire.Overview) (troubles []c
 			l := laneOf(overview.Shard, view)
 			saysMoreThanItsChain := l.Health != chainHealth[l.ChainID] || l.Halt != "" || view.Health == wire.GuardUnverified || view.Health == wire.UsedKey
 			if view.NeedsMending() && saysMoreThanItsChain {
-				trouble := troubleOf(l.ChainID, l.Diagnosis, l.Halt, l.Version, l.Changed)
+				trouble := troubleOf(l.ChainID, l.Diagnosis, l.Halt, l.Version, modeChange(overview, &view.Lane))
 				trouble.Signer = l.Signer
 				troubles = append(troubles, trouble)
 			}
 		}
 	}
 	return troubles
+}
+
+// modeChange returns the last change of the settings that give a lane its mode, which may be its chain's.
+func modeChange(overview *wire.Overview, lane *order.Lane) *client.Change {
+	if i := findChain(overview, lane.ID.ChainID); i >= 0 && lane.ModeOn(&overview.Chains[i].Chain) != lane.Mode {
+		return changeOf(overview.Chains[i].Chain.Changed)
+	}
+	return changeOf(lane.Changed)
 }
 
 // troubleOf puts beside a halt the version that clears it, and beside a mode who set it.

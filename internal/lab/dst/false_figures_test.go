@@ -124,3 +124,18 @@ func TestATimeToDrainIsUnknownUntilItIsNearlyRight(t *testing.T) {
 		}
 	})
 }
+
+// Bug 892.
+func TestATimeToDrainBehindATinyQuotaIsNotTakenFromTheFirstFewOrders(t *testing.T) {
+	behindProviders(t, 25, func(w *world, c *modelChain) {
+		specs, promises := w.submitPlain(c, 300), []time.Duration{}
+		for w.signed(specs) < len(specs) && len(promises) < 300 {
+			w.run(time.Second)
+			promises = append(promises, w.leader().running.leader.Overview().Chains[0].Queue.Drain)
+		}
+		for i, promised := range promises[:len(promises)*2/3] {
+			took := time.Duration(len(promises)-i) * time.Second
+			require(promised == 0 && i < 30 || promised > took*2/3 && promised < took*3/2, "after %d s it was to drain in %s, and took %s", i+1, promised, took)
+		}
+	})
+}

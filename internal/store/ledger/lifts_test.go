@@ -200,3 +200,13 @@ func TestWhatAReportNeedsIsNotOfferedToShrink(t *testing.T) {
 		}
 	})
 }
+
+// Bug 893.
+func TestALiftTakesAClientsKeyThatStartsAsARunsDoes(t *testing.T) {
+	run(t, func(r *rig) {
+		lift := r.suspend(order.Suspension{Name: "all"})
+		r.submit(spec("{kestrel-watch:mine"), wire.Saved)
+		r.liftAndCancel(lift, "")
+		r.expect("{kestrel-watch:mine", order.Failed, order.Cancelled)
+	})
+}

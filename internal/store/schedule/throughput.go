@@ -20,6 +20,8 @@ const (
 	learningTime  = findingTime + 3*shortestSample/2
 	steadyMemory  = 20 * time.Second
 	signedSeconds = 15
+	// learningOrders is how many must have been signed too. Behind a tiny quota, the first few say little of the pace.
+	learningOrders = 32
 	// longestDry is how long orders may wait with none signed before no time is promised.
 	longestDry = 3 * time.Second
 	// A queue is backed up once it has waited backedUpAfter for checks and signatures, and would take backedUpFor to drain.
@@ -29,10 +31,12 @@ const (
 // throughput is how a chain's orders have been signed since its queue was last empty.
 type throughput struct {
 	sampledAt time.Duration
-	// steady is recent until learningTime, and then has steadyMemory, so that one lull does not swing a promise.
+	// steady is recent until the pace is learnt, and then has steadyMemory, so that one lull does not swing a promise.
 	recent, steady signing
 	// waited is all such waiting, and dry that since the last order was signed.
 	waited, dry time.Duration
+	// orders counts all that have been signed.
+	orders int
 	// age counts all time, and busy that in which orders waited for lanes or were with them.
 	age, busy time.Duration
 	// signed counts the orders of this second, and of those before. It outlasts an empty queue, since other shards then take over that pace.
@@ -50,8 +54,11 @@ func (s *signing) pass(elapsed, waited, memory time.Duration) {
 // note counts an order that has been signed.
 func (f *throughput) note() {
 	f.recent.orders, f.steady.orders, f.dry = f.recent.orders+1, f.steady.orders+1, 0
+	f.orders++
 	f.signed[0]++
 }
+
+func (f *throughput) isLearnt() bool { return f.waited >= learningTime && f.orders >= learningOrders }
 
 func (f *throughput) memory() time.Duration {
 	return min(max(f.waited-findingTime, 3*shortestSample), throughputMemory)
@@ -76,7 +83,7 @@ func (c *Chain) sampleThroughput(now time.Duration) {
 		f.busy += elapsed
 	}
 	f.recent.pass(elapsed, waited, f.memory())
-	if f.steady.pass(elapsed, waited, steadyMemory); f.waited < learningTime {
+	if f.steady.pass(elapsed, waited, steadyMemory); !f.isLearnt() {
 		f.steady = f.recent
 	}
 	f.sampledAt, f.age, f.waited, f.dry = now, f.age+elapsed, f.waited+waited, f.dry+waited
@@ -105,7 +112,7 @@ func (s *signing) timeFor(orders int) time.Duration {
 func (f *throughput) promise(orders int, byGas time.Duration) (_ time.Duration, known bool) {
 	bySigning := f.steady.timeFor(orders)
 	boundBySigning := bySigning > byGas || f.age < learningTime && f.busy > f.age/2
-	return max(byGas, bySigning), f.flows() && (f.waited >= learningTime || !boundBySigning)
+	return max(byGas, bySigning), f.flows() && (f.isLearnt() || !boundBySigning)
 }
 
 // BackedUp reports whether orders pile up because they cannot be checked and signed as fast as the chain would take

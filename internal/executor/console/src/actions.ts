@@ -1,8 +1,8 @@
 // An admin's changes. A button only asks: the change is made by the dialog's own button, on what the dialog has read and shown.
 import { ApiError, type Chain, type Lane, type Suspension, type SuspensionList } from "./api.ts";
-import { byId, type Child, code, facts, h, show } from "./dom.ts";
+import { byId, type Child, code, facts, h, prose, show } from "./dom.ts";
 import { clock, count, plural } from "./format.ts";
-import { change, messageOf, read } from "./session.ts";
+import { change, latest, messageOf, read } from "./session.ts";
 
 interface Question {
   title: string;
@@ -13,23 +13,26 @@ interface Question {
 
 const p = (...children: Child[]) => h("p", {}, ...children);
 
-/** It sends the version that it has read, so it cannot clear a halt that has come since. */
+/** A resume sends the version that it has shown, so it cannot clear a halt that has come since. A pause is wanted whatever has. */
 async function askMode(path: string, mode: "paused" | "active"): Promise<Question> {
   const now = await read<Chain | Lane>(path);
   const what = "signer" in now ? `the lane ${now.signer} on chain ${now.chainId}` : `chain ${now.chainId}`;
-  const confirm = () => change("PATCH", path, { mode, settingsVersion: now.settingsVersion });
+  const setOver = ({ settingsVersion }: Chain | Lane) => change("PATCH", path, { mode, settingsVersion });
   if (mode === "paused") {
     const effect =
       "Only no-ops are signed or sent. Orders are still accepted, and a call that a node holds may be mined.";
-    return { title: `Pause ${what}`, body: [p(effect)], confirm };
+    return { title: `Pause ${what}`, body: [p(effect)], confirm: async () => setOver(await read(path)) };
   }
   const title = `Resume ${what}`;
   if (now.halt) {
     const advice = "Find the cause by the runbook, and resume it with `kestrel set`.";
-    return { title, body: [p(`It has halted: ${now.halt}`), p(advice)] };
+    return { title, body: [p(`It has halted: ${now.halt}`), p(...prose(advice))] };
   }
-  const due = "queue" in now ? ` Its queue has ${plural(now.queued, "order")} now.` : "";
-  return { title, body: [p(`All that is due goes out, so first cancel what should no longer run.${due}`)], confirm };
+  const partial = latest.status?.shards.some(({ leader }) => !leader) ? ", in the shards that answered" : "";
+  const due = "queue" in now && ` Its queue had ${plural(now.queued, "order")} at ${clock(new Date())} UTC${partial}.`;
+  const effect =
+    "All that is due goes out, unless a suspension or another pause holds it. So first cancel what should no longer run.";
+  return { title, body: [p(effect, due)], confirm: () => setOver(now) };
 }
 
 const labelled = (label: string, control: Element) => h("label", {}, h("span", {}, label), control);
@@ -113,7 +116,10 @@ async function askLift(name: string, admin: boolean): Promise<Question> {
     title: `Lift ${name}`,
     body: [
       ...body,
-      choice(option("release"), "Release those that have been due. Each is checked again, and signed."),
+      choice(
+        option("release"),
+        "Release those that have been due. Each goes if it passes its check, and nothing else holds it.",
+      ),
       choice(
         option("cancel"),
         "Cancel them for good, whatever their checks said, since another keeper may have made their trades.",

@@ -3,7 +3,21 @@
 import { modeButtons } from "./actions.ts";
 import type { Chain, Diagnosis, Endpoint, Lane, Node, Operated, Status } from "./api.ts";
 import { chart, type Series } from "./chart.ts";
-import { byId, type Child, type Column, chip, code, facts, h, note, orderLink, show, table, unknown } from "./dom.ts";
+import {
+  byId,
+  type Child,
+  type Column,
+  chip,
+  code,
+  facts,
+  h,
+  note,
+  orderLink,
+  prose,
+  show,
+  table,
+  unknown,
+} from "./dom.ts";
 import { coins, count, duration, gwei, instant, plural } from "./format.ts";
 import { drawHeld } from "./held.ts";
 import { bySeverity, faults, problems, toneOf, words } from "./problems.ts";
@@ -179,7 +193,7 @@ export function drawDashboard(status: Status, lanes: Lane[], lanesProblem?: stri
       "div",
       { class: `problem ${tone}` },
       h("strong", {}, title),
-      h("div", {}, h("p", {}, text), ...details.map((detail) => h("p", { class: "detail" }, detail))),
+      h("div", {}, h("p", {}, ...prose(text)), ...details.map((detail) => h("p", { class: "detail" }, detail))),
     ),
   );
   show("problems", ...entries);

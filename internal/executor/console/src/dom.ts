@@ -19,7 +19,14 @@ export const byId = <E extends HTMLElement = HTMLElement>(id: string) => documen
 
 /** Replaces an element's content, touching only what differs, so that focus and a selection survive each refresh. */
 export function show(id: string, ...children: Child[]): void {
-  patchChildren(byId(id), h("div", {}, ...children));
+  const [target, focused] = [byId(id), document.activeElement];
+  const label = target.contains(focused) && focused?.getAttribute("aria-label");
+  patchChildren(target, h("div", {}, ...children));
+  // If rows have moved, the focused button now acts on another.
+  if (label && focused instanceof HTMLElement && focused.getAttribute("aria-label") !== label) {
+    focused.blur();
+    target.querySelector<HTMLElement>(`[aria-label="${CSS.escape(label)}"]`)?.focus();
+  }
 }
 
 function patchChildren(target: Element, source: Element): void {
@@ -75,3 +82,5 @@ export const fragmentOf = (named: Record<string, string | undefined>) =>
     .join("&")}`;
 export const orderLink = (key: string, text: Child) => h("a", { href: fragmentOf({ order: key }) }, text);
 export const code = (text: string | undefined) => text && h("code", {}, text);
+/** Shows what the API's prose has between backticks as code. */
+export const prose = (text: string) => text.split("`").map((part, i) => (i % 2 === 1 ? code(part) : part));

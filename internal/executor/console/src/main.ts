@@ -6,7 +6,7 @@ import { byId, fragmentOf, show } from "./dom.ts";
 import { clock } from "./format.ts";
 import { lookup } from "./lookup.ts";
 import { follow, panel } from "./panel.ts";
-import { messageOf, poll, pollMs, read, tokenItem } from "./session.ts";
+import { latest, messageOf, poll, pollMs, read, tokenItem } from "./session.ts";
 import { subjectPanel, subjectsPanel } from "./watches.ts";
 
 const staleAfterMs = 4000;
@@ -59,6 +59,7 @@ async function refresh(mine: View): Promise<boolean> {
     mine.problem = messageOf(status.reason);
   } else {
     Object.assign(mine, { status: status.value, at: new Date(), problem: undefined });
+    latest.status = status.value;
     if (lanes.status === "fulfilled") mine.lanes = lanes.value.lanes;
     mine.lanesProblem = lanes.status === "rejected" ? messageOf(lanes.reason) : undefined;
   }

@@ -11,8 +11,9 @@ import type {
   State,
 } from "../../../../clients/typescript/src/types.ts";
 import { type Child, type Column, chip, code, facts, h, note, orderLink, table } from "./dom.ts";
-import { count, exact, instant } from "./format.ts";
+import { count, duration, exact, instant } from "./format.ts";
 import { words } from "./problems.ts";
+import { latest } from "./session.ts";
 import { drawTimeline } from "./timeline.ts";
 
 const tones = {
@@ -124,6 +125,13 @@ function drawReplaced(key: string, { nonce, signer, txHash }: Order | EarlierTry
   return [h("dl", { class: "facts" }, ...summary)];
 }
 
+/** A pause or an outage holds an order without showing in it. */
+function chainTrouble({ chainId }: Order): Child {
+  const chain = latest.status?.chains.find((one) => one.chainId === chainId);
+  if (!chain || chain.health === "healthy") return undefined;
+  return h("span", { class: "warn" }, [words(chain.health), chain.detail].filter(Boolean).join(": "));
+}
+
 function drawOrder(order: Order): Child[] {
   const { lastCheck, preconditions = [], postconditions, feePaid, queue, successor, skipReason, carrier } = order;
   const reading = order.triggerReading;
@@ -137,6 +145,7 @@ function drawOrder(order: Order): Child[] {
     ],
     ["Priority", order.priority],
     ["Queue", queue && place(queue)],
+    ["Its chain", !order.endedAt && chainTrouble(order)],
     ["Held", order.held && "until it is submitted again or released"],
     ["Failure", failure(order.failure)],
     ["Revert data", code(order.failure?.revertData)],
@@ -149,7 +158,10 @@ function drawOrder(order: Order): Child[] {
     ["Stopping", failure(order.stopping)],
     ["Outcome", [order.outcome, skipReason && words(skipReason), order.revertReason].filter(Boolean).join(": ")],
     ["Last check", lastCheck && `${failure(lastCheck)} (${seen(lastCheck)})`],
-    ["Trigger read", reading && `${reading.value} (${seen(reading)})`],
+    [
+      "Trigger read",
+      reading && `${reading.value} (${seen(reading)}), ${duration(Math.max(Date.now() - reading.at.getTime(), 0))} ago`,
+    ],
     ["Would have gone", order.wouldHaveGone && seen(order.wouldHaveGone)],
     ["Accepted", instant(order.acceptedAt)],
     ["Not before", instant(order.notBefore)],

@@ -1,5 +1,5 @@
 // The tab's token, and the calls that are made with it.
-import { get, send } from "./api.ts";
+import { get, type Status, send } from "./api.ts";
 
 export const tokenItem = "kestrel-token";
 export const pollMs = 1000;
@@ -8,6 +8,9 @@ const token = () => sessionStorage.getItem(tokenItem) ?? "";
 export const read = <T>(path: string) => get<T>(`../v1/${path}`, token());
 export const change = (method: "POST" | "PATCH", path: string, input: object) =>
   send<unknown>(method, `../v1/${path}`, token(), input);
+
+/** The last status that the dashboard has read. */
+export const latest: { status?: Status } = {};
 
 export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
 

@@ -1,5 +1,5 @@
 // Draws an order's story: what happened when, and where its time went.
-import type { Attempt, Order, Wait } from "./api.ts";
+import type { Attempt, EarlierTry, Order, Wait } from "./api.ts";
 import { type Child, h, svg, type Tone } from "./dom.ts";
 import { count, duration, instant, plural } from "./format.ts";
 import { words } from "./problems.ts";
@@ -54,6 +54,14 @@ const moment = (at: Date | undefined, tone: Tone, text: string): Moment[] => (at
 const signed = (attempts: Attempt[]) =>
   attempts.flatMap(({ at, kind }) => moment(at, kind === "original" ? "info" : "warn", signings[kind] ?? words(kind)));
 
+/** A try in a carrier that has closed ends at that time, which may be after a later try's block. When it was given up is not kept. */
+function earlier({ attempts, carrier, open, endedAt, failure }: EarlierTry): Moment[] {
+  const reason = words(failure.reason);
+  if (!carrier || open) return [...signed(attempts), ...moment(endedAt, "warn", `Try given up: ${reason}`)];
+  const [first, ...rest] = signed(attempts);
+  return [...moment(first?.at, "warn", `Signed, and later given up: ${reason}`), ...rest];
+}
+
 function moments(order: Order): Moment[] {
   const { story, wouldHaveGone, failure, blockNumber, tries = [] } = order;
   const revised = story?.firedRevision === undefined ? "" : `, as revision ${story.firedRevision}`;
@@ -65,10 +73,7 @@ function moments(order: Order): Moment[] {
     ...moment(order.acceptedAt, "muted", "Accepted"),
     ...moment(story?.dueAt, "info", due),
     ...moment(wouldHaveGone?.at, "warn", "Would have gone, but for a suspension"),
-    ...tries.flatMap((t) => [
-      ...signed(t.attempts),
-      ...moment(t.endedAt, "warn", `Try given up: ${words(t.failure.reason)}`),
-    ]),
+    ...tries.flatMap(earlier),
     ...signed(order.attempts),
     ...moment(
       story?.includedAt,

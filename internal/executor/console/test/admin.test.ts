@@ -25,12 +25,13 @@ test("a chain and a lane are paused and resumed, but not over a later change", a
   await press(page, "Pause chain 9002");
   await sees(page, "#ask-title", "Pause chain 9002");
   assert.equal((await kestrel.chain(9002)).mode, "active");
+  await kestrel.setChain(9002, { feeCeiling: 40_000_000_000n }); // A pause does not mind that.
   await confirm(page);
   assert.equal((await kestrel.chain(9002)).mode, "paused");
 
   await kestrel.submit({ ...buy("paused", chain), chainId: 9002 });
   await press(page, "Resume chain 9002");
-  await sees(page, "#ask", "Its queue has 1 order now");
+  await sees(page, "#ask", /unless a suspension or another pause holds it.*Its queue had 1 order at/);
   await kestrel.setChain(9002, { feeCeiling: 50_000_000_000n });
   await page.locator("#confirm").click();
   await sees(page, "#ask-problem", /version/);
@@ -44,6 +45,9 @@ test("a chain and a lane are paused and resumed, but not over a later change", a
   await press(page, `Pause lane ${signer} on 9003`);
   await confirm(page);
   assert.equal((await kestrel.lane(9003, signer)).mode, "paused");
+  await sees(page, "#lanes tbody tr:first-child", "paused");
+  const focused = await page.evaluate(() => document.activeElement?.getAttribute("aria-label"));
+  assert.doesNotMatch(focused ?? "", /^Pause lane/);
 });
 
 test("a suspension is set, counted and lifted, and its prefix stays text", async (t) => {
@@ -66,6 +70,7 @@ test("a suspension is set, counted and lifted, and its prefix stays text", async
   await kestrel.submitBatch(keys.map((key) => buy(key, chain)));
   await until("their passes", async () => (await kestrel.suspensions())[0]?.stopped?.passed === keys.length);
   await sees(page, "#queues", "8 suspended");
+  await sees(page, "#problems code", "kestrel suspend list");
   await press(page, "Lift held");
   await sees(page, "#ask", "Have been due8: 8 passed a check");
   assert.equal(await page.locator("#ask img, #suspensions img").count(), 0);

@@ -57,4 +57,8 @@ test("a try on a stuck lane shows that it can still run", async (t) => {
   const late = await openPage(t, linkTo(attempts[0]?.txHash ?? assert.fail()));
   await sees(late, "#history", /Gas paid0\.\d+ coins.*mined/);
   assert.doesNotMatch(await late.locator("#members").innerText(), /succeeded/);
+
+  // Bug 892: the try has closed since the order confirmed, and was given up before.
+  await until("its close", async () => (await kestrel.get("stuck")).tries?.every(({ open }) => !open));
+  await sees(page, "#timeline", /Signed, and later given up.*Included in block.*Confirmed[^a-z]*$/);
 });

@@ -229,7 +229,7 @@ test("a paused chain is one problem that says who paused it, and its queue shows
   const cells = page.locator("#queues tbody tr").nth(1).locator("td");
   await until("its queue", async () => (await cells.allInnerTexts()).slice(0, 4).join() === "9002,1,0,0");
   await lookUp(page, "delayed");
-  await sees(page, "#history", /PriorityurgentQueuewaiting for/);
+  await sees(page, "#history", /PriorityurgentQueuewaiting for.*Its chainpaused/);
   await until("one problem", async () => (await page.locator(".problem").count()) === 1);
   assert(await page.locator("#chains").evaluate((e) => e.scrollWidth <= e.clientWidth));
   await setMode("active");
@@ -246,7 +246,7 @@ test("a stop shows its trigger's reading, and then why it was late", async (t) =
   });
   await kestrel.submit(stop(0n));
   const page = await open(t, `#token=${dev.token}&order=late`);
-  await sees(page, "#history", /Trigger read2500 \(block \d/);
+  await sees(page, "#history", /Trigger read2500 \(block \d.*s ago/);
   await kestrel.setChain(chain.chain_id, { mode: "paused" });
   await kestrel.submit(stop(2500n));
   await sees(page, "#waits li", /\d spause: its chain or its lanes were paused/);
