@@ -8,6 +8,6 @@
 
 **Fix.** The list has the shards that answer, and names the others as `silent`. It still fails where it would be empty, so an empty list is every shard's word.
 The command lifts where it can, goes on with a shard that returns before its timeout, and otherwise names the one that is left.
-A change of a watch still waits for every shard, since its preview needs them all.
+A change of a watch needs every shard's preview, so that command refuses at once, and names the shard.
 
-**Tests.** `TestTheShardsThatAnswerListTheirSuspensionsAndAnEmptyListIsEveryShardsWord`, and the page's `lifts.test.ts`, which kills a shard under the page and the command.
+**Tests.** `TestTheShardsThatAnswerListTheirSuspensionsAndAnEmptyListIsEveryShardsWord`, `TestAChangeOfAWatchNamesASilentShardAtOnce`, and the page's `lifts.test.ts`, which kills a shard under the page and the command.

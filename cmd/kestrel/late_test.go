@@ -41,6 +41,15 @@ func TestAChangeOfAWatchUndoesNoneThatWasMadeDuringItsPreview(t *testing.T) {
 	}
 }
 
+// Bug 885.
+func TestAChangeOfAWatchNamesASilentShardAtOnce(t *testing.T) {
+	flags := scriptedExecutor(t, func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(w, `{"position":"3.","silent":[1]}`) })
+	command := watchChangeCommand{watchName{"stops"}, watchFlags{Yes: true}, flags}
+	if err := command.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "shard 1 does not answer") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // Bug 816.
 func TestALiftThatFindsNoSuspensionStillReachesEveryShard(t *testing.T) {
 	var lifted atomic.Bool

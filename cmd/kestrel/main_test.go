@@ -21,7 +21,7 @@ func TestEveryUsageErrorHasTheSameExitStatus(t *testing.T) {
 	const wait = "order k --wait confirmed "
 	for _, wrong := range []string{
 		wait + "--timeout 5s --timeout 9s", wait + "--timeout soon", wait + "--unknown", "order", "order --wait confirmed", "cancel", "cancel a --prefix b",
-		"submit", "submit f.json --key k", "watch add w --chain-id 9001",
+		"submit", "submit f.json --key k", "watch add w --chain-id 9001", "suspend add x --chain-id 9001 --prefix=",
 	} {
 		command := exec.CommandContext(t.Context(), devnettest.Binary(t), strings.Fields(wrong)...)
 		if output, err := command.CombinedOutput(); command.ProcessState.ExitCode() != 80 {

@@ -148,6 +148,8 @@ func (c *watchChangeCommand) Run(ctx context.Context) error {
 		before, err := api.Watches(trying)
 		if err != nil {
 			return err
+		} else if len(before.Silent) > 0 {
+			return fmt.Errorf("nothing was saved, since shard %d does not answer, and a change needs every shard", before.Silent[0])
 		}
 		was, err := api.Watch(trying, c.Name)
 		if err != nil {
