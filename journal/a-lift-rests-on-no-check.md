@@ -23,7 +23,7 @@ These were argued on paper.
 **Cost.**
 
 - A stop-limit whose limit never held is now cancelled too. `suspend list` counts those apart, and the orders that would fail with them.
-- Checks are dearer than sifts. Ten thousand fired stops showed their passes after 0.7 s before, and after 9 s now, plain or guarded, in one run each on four busy cores. One lane checks 64 at a time, so distant endpoints slow that further. Rehearsals keep their eighth of a quota, by an estimate of their calls.
+- Checks are dearer than sifts. Ten thousand fired stops showed their passes after 0.7 s before, and after 3.3 s now, plain or guarded, in one run each on four busy cores. With 50 ms between checks, where there are now 20, it took 9 s. One lane checks 64 at a time, so distant endpoints slow that further. Rehearsals keep their eighth of a quota, by an estimate of their calls.
 - Of the time before the upgrade, a lift misses an order that was then revised to another chain, or gained or lost its trigger, without having passed. It may also take a stop that had fired long before, and that a recovery held.
 
 **Evidence.** The simulation's checker follows from the log alone which orders have been due while suspended. It requires that a lift cancel each, that none is signed afterwards, and that no other is cancelled.

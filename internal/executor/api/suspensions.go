@@ -25,6 +25,9 @@ var (
 // lateShardPatience is how long a refusal of a position waits for the other shards, whose orders trade meanwhile.
 const lateShardPatience = 50 * time.Millisecond
 
+// countPatience is for a shard's counts, which visit every unsigned order.
+const countPatience = 8 * time.Second
+
 // suspend always works without a position, as a pause does. The clients send one, and learn the present one from its refusal.
 func (s *server) suspend(x *exchange) *client.Problem {
 	input, badBody := decode[client.SuspendInput](x.body, suspendRule)
@@ -182,14 +185,16 @@ func (s *server) lacks(ctx context.Context, shard *storeclient.Shard, needs feat
 func (s *server) suspensions(x *exchange) *client.Problem {
 	overviews := make([]*wire.Overview, len(s.Store.Shards))
 	refusals := onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		reply, refusal := read(x.request.Context(), shard, wire.Request{Stopped: true, By: x.reader()})
+		reply, refusal := read(x.request.Context(), shard, wire.Request{Overview: true, By: x.reader()}) // A silent shard is not waited for as long as a count.
 		if refusal != nil {
 			return refusal
 		} else if version := reply.Overview.Versions.Cluster; version < needsSuspensions.from {
 			return needsUpgrade(needsSuspensions.field, needsSuspensions.from, version)
 		}
-		overviews[shard.Number] = reply.Overview
-		return nil
+		if reply, _, refusal = ask(x.request.Context(), shard, countPatience, wire.Request{Stopped: true, By: x.reader()}); refusal == nil {
+			overviews[shard.Number] = reply.Overview
+		}
+		return refusal
 	})
 	list := client.SuspensionList{Suspensions: suspensionsOf(overviews, true)}
 	if refusal := cmp.Or(refusals...); refusal != nil && len(list.Suspensions) == 0 {

@@ -22,7 +22,7 @@ const (
 	// rehearsalCalls is about how many calls those checks take together. Each takes two more for its call, and for each condition.
 	rehearsalCalls = 8
 	// They are at least rehearsalGap apart, and repeatGap if some of them are repeats. A small quota pays for each within rehearsalRetry.
-	rehearsalGap, repeatGap = 50 * time.Millisecond, 250 * time.Millisecond
+	rehearsalGap, repeatGap = 20 * time.Millisecond, 250 * time.Millisecond
 	// rehearsalRetry is the least time between two checks of an order, and how long one is waited for.
 	rehearsalRetry = 2 * time.Second
 )
