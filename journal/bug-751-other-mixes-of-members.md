@@ -31,7 +31,7 @@ So only a postcondition, or a venue that reverts, closes it. A limit moves the t
 ## The wide limit
 
 A guarded member that states no `gas_limit` is signed with 3,000,000 gas, or with its tried limit and its use alone if that is more. The check is unchanged, with both runs alone, and the limit is raised after it.
-These are the states with a wrong answer, of 792, on go-ethereum's EVM. The survey is `TestSurveyOfMixes` in SURVEY, run with `-mix-seeds 100`.
+These are the states with a wrong answer, of 792, on go-ethereum's EVM. The survey is `TestSurveyOfMixes` in b927de3d, run with `-mix-seeds 100`.
 
 | World | 70a418de | Wide |
 |---|---|---|
