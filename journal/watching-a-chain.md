@@ -90,8 +90,7 @@ So the resolver is also the contract that orders call, and its version counts it
 
 ## Not built
 
-- **Two endpoints that both lack old logs, and say nothing,** lose those subjects until a new log names them. So does a sole endpoint that drops logs.
-- **A block whose logs no endpoint will give at once** stops the cursor, with a warning. Ranges halve down to one block, and not by topic.
+- **Logs that every endpoint leaves out** lose their subjects until a new log names them. [Bug 873](bug-873-logs-that-a-quorum-leaves-out.md) mended this for two of three, and [bug 854](bug-854-one-block-stops-a-watch.md) a block that is too large.
 - **Watches do not share calls for logs,** nor do shards.
 - **A refresh fetches the whole answer** from both endpoints, where a digest from one would do.
 - **Nothing is subscribed to.** A log is asked for when its head is seen.

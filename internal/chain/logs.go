@@ -14,6 +14,8 @@ type LogFilter struct {
 	Contract common.Address
 	Topics   []common.Hash
 	From, To uint64
+	// ByReceipts has a single block's logs taken from its receipts, which no limit on a search's results bounds.
+	ByReceipts bool
 }
 
 // BlockLog is a log with its block's number.

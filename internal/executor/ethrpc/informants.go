@@ -27,6 +27,15 @@ func (c *Client) Informants() (informants []endpoint.Informant, quorum int) {
 
 // LogsOn returns what one endpoint gives for a filter, which need not match it.
 func (c *Client) LogsOn(ctx context.Context, informant *endpoint.Endpoint, filter *chain.LogFilter) ([]chain.BlockLog, error) {
+	return askInformant(ctx, c, informant, func(e *remote) ([]chain.BlockLog, error) {
+		if filter.ByReceipts {
+			return c.logsOfReceipts(ctx, e, filter)
+		}
+		return c.searchLogs(ctx, e, filter)
+	})
+}
+
+func (c *Client) searchLogs(ctx context.Context, e *remote, filter *chain.LogFilter) ([]chain.BlockLog, error) {
 	write := func(r *request) {
 		r.method("eth_getLogs").text(`{"address":`).hex(filter.Contract[:]).text(`,"topics":[[`)
 		for i := range filter.Topics {
@@ -37,15 +46,40 @@ func (c *Client) LogsOn(ctx context.Context, informant *endpoint.Endpoint, filte
 		}
 		r.text(`]],"fromBlock":`).quantity(filter.From).text(`,"toBlock":`).quantity(filter.To).text("}")
 	}
-	return askInformant(ctx, c, informant, func(e *remote) ([]chain.BlockLog, error) {
-		return fetchFrom(ctx, c, e, true, write, func(d *decoder, list *fastjson.Value) (logs []chain.BlockLog) {
-			d.require(list != nil && list.Type() == fastjson.TypeArray)
-			for _, v := range list.GetArray() {
-				logs = append(logs, chain.BlockLog{Log: d.log(v), Block: d.uint64(v.Get("blockNumber"))})
-			}
-			return logs
-		})
+	logs, err := fetchFrom(ctx, c, e, true, write, func(d *decoder, list *fastjson.Value) []chain.BlockLog {
+		d.require(list.Type() == fastjson.TypeArray)
+		return appendHints(nil, list.GetArray(), filter)
 	})
+	if errors.Is(err, chain.ErrNotFound) { // Some nodes give null for an empty list.
+		return nil, nil
+	}
+	return logs, err
+}
+
+func (c *Client) logsOfReceipts(ctx context.Context, e *remote, filter *chain.LogFilter) ([]chain.BlockLog, error) {
+	write := func(r *request) { r.method("eth_getBlockReceipts").quantity(filter.To) }
+	return fetchFrom(ctx, c, e, true, write, func(d *decoder, list *fastjson.Value) (logs []chain.BlockLog) {
+		d.require(list.Type() == fastjson.TypeArray)
+		for _, receipt := range list.GetArray() {
+			logs = appendHints(logs, receipt.GetArray("logs"), filter)
+		}
+		return logs
+	})
+}
+
+// appendHints adds what can be read of each of the contract's logs. A hint is worth a question even with an odd field.
+func appendHints(logs []chain.BlockLog, list []*fastjson.Value, filter *chain.LogFilter) []chain.BlockLog {
+	for _, v := range list {
+		var lenient, number decoder
+		log := chain.BlockLog{Log: lenient.log(v), Block: number.uint64(v.Get("blockNumber"))}
+		if number.err != nil {
+			log.Block = filter.To
+		}
+		if log.Address == filter.Contract {
+			logs = append(logs, log)
+		}
+	}
+	return logs
 }
 
 // BlockOn returns the block that one endpoint has at a height.

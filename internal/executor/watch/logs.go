@@ -16,15 +16,13 @@ import (
 const (
 	// An endpoint that has caught up is asked for recent logs at most every tipPeriod, and for final ones every finalPeriod.
 	tipPeriod, finalPeriod = 150 * time.Millisecond, 5 * time.Second
-	// failureRest follows a failure that a smaller question would not mend.
-	failureRest = 500 * time.Millisecond
-	logsTimeout = 10 * time.Second
-	// maxSpan is the most blocks in one call.
-	maxSpan = 1 << 16
+	// The third reading makes a call every againPeriod at most. It comes within a watch's round, or longestAging if that is sooner.
+	againPeriod, longestAging = time.Second, 5 * time.Minute
+	logsTimeout               = 10 * time.Second
+	// overlap is how many blocks in which an endpoint has shown no log are asked for again with the newest.
+	overlap = 8
 	// maxReading is how many ranges an endpoint that is behind may be asked for at once.
 	maxReading = 4
-	// maxWaiting is how many of an endpoint's subjects may wait before no more of its logs are read.
-	maxWaiting = 5000
 	// maxRemembered bounds each table that only saves questions.
 	maxRemembered = 200_000
 	// misfitShown is for how long a log that is not as declared is shown.
@@ -39,6 +37,10 @@ type logs struct {
 	// old reads final blocks, from the cursor on. Once begun, tip reads those that were not final when it began.
 	old, tip scan
 	begun    bool
+	// again is for what a quorum has left out. It reads below aged, which has been final for a while, and becomes aging at agesAt.
+	again       scan
+	aged, aging uint64
+	agesAt      time.Duration
 	// hinted has the highest block of each subject's recent logs since the last reorg, so that each endpoint's copy is not resolved again.
 	hinted map[order.Subject]uint64
 	// settled has the block that was final before each subject was last resolved. Its logs up to there say nothing new.
@@ -59,103 +61,29 @@ func (m misfit) shown(now time.Duration) string {
 	return m.err.Error()
 }
 
-// scan is one pass along the chain. Each endpoint goes at its own pace, so none waits for another, and a slow one skips what a quorum has read.
-type scan struct {
-	// start is the first block that it reads. A quorum is done with those below passed.
-	start, passed uint64
-	readers       []*reader
-	stall         stall
-}
-
-// reader is one endpoint's part in a scan.
-type reader struct {
-	of *endpoint.Endpoint
-	// next is the first block that it has not been asked for or skipped. Below done, the subjects that it named have all been reported.
-	next, done uint64
-	// parcels are what it has been asked for between those.
-	parcels []*parcel
-	stride  stride
-	// reading counts its calls in flight. passed counts those in a row that it has answered while behind, each of which allows one more.
-	reading, passed int
-	restUntil       time.Duration
-}
-
-// parcel is one call's logs, of the blocks before end. So many of them wait for an answer, and the call counts as one until it returns.
-type parcel struct {
-	end     uint64
-	waiting int
-}
-
-// settle forgets the parcels that are answered, and returns how many logs still wait.
-func (r *reader) settle() (waiting int) {
-	reached := &r.done
-	r.parcels = slices.DeleteFunc(r.parcels, func(p *parcel) bool {
-		if waiting += p.waiting; p.waiting > 0 {
-			reached = &p.end
-		}
-		*reached = max(*reached, p.end)
-		return p.waiting == 0
-	})
-	return waiting
-}
-
-// agreed returns the first block that no quorum is done with.
-func (s *scan) agreed(quorum int) uint64 {
-	s.passed = max(s.passed, s.start)
-	if len(s.readers) >= quorum && quorum > 0 {
-		reached := make([]uint64, len(s.readers))
-		for i, r := range s.readers {
-			r.settle()
-			reached[i] = r.done
-		}
-		slices.Sort(reached)
-		if shared := reached[len(reached)-quorum]; shared > s.passed {
-			s.passed, s.stall = shared, stall{}
-		}
-	}
-	return s.passed
-}
-
-func (s *scan) rewind(from uint64) {
-	from = max(from, s.start)
-	s.passed = min(s.passed, from)
-	for _, r := range s.readers {
-		r.rewind(from)
-	}
-}
-
-// rewind has the blocks from a number on asked for again, whatever has come or will come of the calls so far.
-func (r *reader) rewind(from uint64) {
-	r.next, r.done, r.restUntil = min(r.next, from), min(r.done, from), 0
-	for _, p := range r.parcels {
-		p.end = min(p.end, from)
-	}
-}
-
-func (s *scan) readerOf(e *endpoint.Endpoint) *reader {
-	i := slices.IndexFunc(s.readers, func(r *reader) bool { return r.of == e })
-	if i < 0 {
-		i, s.readers = len(s.readers), append(s.readers, &reader{of: e, stride: newStride()})
-	}
-	return s.readers[i]
-}
-
 func (x *watched) readLogs(now time.Duration) {
 	view, top := &x.watcher.view, x.watcher.trail.top()
 	if !x.begun {
 		x.begun, x.tip.start = true, max(x.old.start, view.Final+1)
+		x.aged, x.aging, x.agesAt = x.tip.start, x.tip.start, now
+	}
+	if now >= x.agesAt {
+		x.aged, x.aging, x.agesAt = x.aging, max(x.aging, view.Final+1), now+min(max(x.Round, againPeriod), longestAging)/2
+	}
+	for _, s := range [...]*scan{&x.tip, &x.old, &x.again} {
+		// What an endpoint said no longer counts once it is found wrong, or removed.
+		s.readers = slices.DeleteFunc(s.readers, func(r *reader) bool {
+			return !slices.ContainsFunc(view.Informants, func(e endpoint.Informant) bool { return e.Endpoint == r.of })
+		})
 	}
 	x.advance(&x.tip, top, now)
 	x.advance(&x.old, order.BlockRef{Number: view.Final}, now)
+	x.glean(now)
 }
 
 // advance starts the calls that take a scan towards a block.
 func (x *watched) advance(s *scan, goal order.BlockRef, now time.Duration) {
 	view := &x.watcher.view
-	// What an endpoint said no longer counts once it is found wrong, or removed.
-	s.readers = slices.DeleteFunc(s.readers, func(r *reader) bool {
-		return !slices.ContainsFunc(view.Informants, func(e endpoint.Informant) bool { return e.Endpoint == r.of })
-	})
 	agreed := s.agreed(view.Quorum)
 	if agreed > goal.Number {
 		s.stall = stall{}
@@ -165,21 +93,63 @@ func (x *watched) advance(s *scan, goal order.BlockRef, now time.Duration) {
 	for _, e := range view.Informants {
 		r, last := s.readerOf(e.Endpoint), min(goal.Number, e.Highest.Number) // Some nodes give no logs, and no error, for blocks that they lack.
 		forked := goal.Hash != common.Hash{} && e.Highest.Number == goal.Number && e.Highest != goal
-		if from := max(r.next, agreed); r.reading <= min(r.passed, maxReading-1) && !forked && from <= last && now >= r.restUntil && r.settle() < maxWaiting {
+		if skipped := max(r.next, s.start); skipped < min(agreed, x.tip.start) && r.reading == 0 {
+			x.noteSkipped(e.Endpoint, skipped)
+			r.next = agreed
+		}
+		if from := max(r.next, agreed); r.reading <= min(r.passed, maxReading-1) && !forked && from <= last && r.isReady(now) {
 			x.read(s, r, from, last, now)
 		}
 	}
 }
 
+// glean has each endpoint slowly read the old logs that it has skipped, and then the newer ones once more.
+func (x *watched) glean(now time.Duration) {
+	for _, e := range x.watcher.view.Informants {
+		r := x.gleanerOf(e.Endpoint)
+		if r.pace.lacksBlock() { // It may have pruned all that is old.
+			r.next, r.pace = max(r.next+1, x.tip.start), newPace()
+		}
+		if end := min(x.aged, e.Highest.Number+1); r.reading == 0 && r.next < end && r.isReady(now) {
+			x.read(&x.again, r, r.next, end-1, now)
+		}
+	}
+}
+
+// noteSkipped sends an endpoint's third reading back to the first old block that it skips. That reading then passes all later ones.
+func (x *watched) noteSkipped(e *endpoint.Endpoint, block uint64) {
+	if r := x.gleanerOf(e); !r.wentBack {
+		r.rewind(block)
+		r.wentBack = true
+	}
+}
+
+func (x *watched) gleanerOf(e *endpoint.Endpoint) *reader {
+	known := len(x.again.readers)
+	r := x.again.readerOf(e)
+	if len(x.again.readers) > known {
+		r.next = max(x.old.start, x.tip.start-min(x.tip.start, overlap))
+	}
+	return r
+}
+
 func (x *watched) read(s *scan, r *reader, from, last uint64, now time.Duration) {
-	span := r.stride.size(int(min(last-from+1, maxSpan)), now)
-	filter, period := filterOf(x.Watch, from, from+uint64(span)-1), finalPeriod
-	if s == &x.tip {
-		period = tipPeriod
+	most := uint64(r.pace.span(from, now))
+	filter := filterOf(x.Watch, from, min(from+most-1, last))
+	if filter.ByReceipts = r.pace.byReceipts(); filter.To == last && s != &x.again {
+		// Its logs may come from a node that is behind its heads. Only one of a later block shows that it has looked at these.
+		filter.From = min(from, max(from-min(from, overlap), last+1-min(last+1, most), r.shown, s.start))
 	}
 	p := &parcel{end: filter.To + 1, waiting: 1}
-	if r.next, r.parcels, r.reading = p.end, append(r.parcels, p), r.reading+1; filter.To == last {
-		r.restUntil = now + period
+	r.next, r.parcels, r.reading = p.end, append(r.parcels, p), r.reading+1
+	switch {
+	case s == &x.again:
+		r.restUntil = now + againPeriod
+	case filter.To < last:
+	case s == &x.tip:
+		r.restUntil = now + tipPeriod
+	default:
+		r.restUntil = now + finalPeriod
 	}
 	x.watcher.ask(&Ask{Of: r.of, Timeout: logsTimeout, Filter: filter, take: func(result Result, now time.Duration) {
 		if r.reading, r.passed, p.waiting = r.reading-1, r.passed+1, p.waiting-1; result.Err != nil || filter.To == last {
@@ -187,14 +157,18 @@ func (x *watched) read(s *scan, r *reader, from, last uint64, now time.Duration)
 		}
 		if result.Err != nil {
 			r.rewind(from)
-			if r.restUntil = now; !errors.Is(result.Err, chain.ErrRefused) || !r.stride.refused(span, now) {
-				r.restUntil += failureRest
-			}
+			r.restUntil = now + r.pace.failed(filter, result.Err, now)
 			s.stall.note(fmt.Sprintf("the logs from block %d are unread: RPC endpoint %d: %v", from, r.of.Place, result.Err), now)
 			return
 		}
-		r.stride.took(span, now)
 		x.takeLogs(s, r.of, p, filter, result.Logs, now)
+		if rest, whole := r.pace.answered(filter, len(result.Logs), now); whole {
+			r.noteShown(filter, result.Logs)
+			r.restUntil = max(r.restUntil, now+rest)
+		} else {
+			r.rewind(from)
+			r.passed = 0
+		}
 	}})
 }
 
@@ -217,6 +191,9 @@ func (x *watched) takeLogs(s *scan, by *endpoint.Endpoint, p *parcel, filter *ch
 			}
 			if s == &x.tip {
 				remember(&x.hinted, subject, block)
+			} else if asked := x.beingResolved(subject, block); asked != nil {
+				asked.parcels, p.waiting = append(asked.parcels, p), p.waiting+1
+				continue
 			}
 			if listed := x.wants.all[subject]; listed == nil || !slices.Contains(listed.parcels, p) {
 				hint.parcels, p.waiting = []*parcel{p}, p.waiting+1
@@ -224,6 +201,17 @@ func (x *watched) takeLogs(s *scan, by *endpoint.Endpoint, p *parcel, filter *ch
 			x.wants.add(hint)
 		}
 	}
+}
+
+// beingResolved returns the subject's want in an open ballot whose answer takes account of a final block, or nil.
+func (x *watched) beingResolved(subject order.Subject, block uint64) *want {
+	for _, b := range x.ballots {
+		i := slices.IndexFunc(b.wants, func(w want) bool { return w.subject == subject })
+		if i >= 0 && !b.decided[i] && block <= b.final {
+			return &b.wants[i]
+		}
+	}
+	return nil
 }
 
 func remember(table *map[order.Subject]uint64, subject order.Subject, block uint64) {
@@ -243,7 +231,7 @@ func filterOf(w *order.Watch, from, to uint64) *chain.LogFilter {
 	return filter
 }
 
-// subjectsOf returns what a log names, if it was asked for. The error is for one whose shape is not its declaration's.
+// subjectsOf returns what a log names, if it was asked for. The error is for one whose shape no declaration has.
 func subjectsOf(w *order.Watch, filter *chain.LogFilter, log *chain.BlockLog) (subjects []order.Subject, err error) {
 	if log.Address != w.Contract || len(log.Topics) == 0 || log.Block < filter.From || log.Block > filter.To {
 		return nil, nil
@@ -266,7 +254,10 @@ func subjectsOf(w *order.Watch, filter *chain.LogFilter, log *chain.BlockLog) (s
 			err = fmt.Errorf("%w: one of %s has %d indexed arguments and %d words of data", ErrMisdeclared, event.Signature, len(log.Topics)-1, len(log.Data)/common.HashLength)
 		}
 	}
-	return subjects, err
+	if len(subjects) > 0 { // An event may have two layouts.
+		return subjects, nil
+	}
+	return nil, err
 }
 
 func tooFew(quorum int) string {

@@ -17,6 +17,8 @@ import (
 const (
 	firstSpan, previewCalls = 256, 48
 	previewSearch           = 4 * time.Second
+	// previewCall is the time for one of those calls. Each endpoint has one before the search fails.
+	previewCall = 3 * time.Second
 )
 
 // codeWait is how long a preview waits for a block that has a contract. Whoever has just deployed it may have seen that block first.
@@ -133,7 +135,8 @@ func (s *search) run(source Source) (failure error) {
 		return errors.New("no RPC endpoint has a recent block")
 	}
 	end, span, ceiling, turn, read := view.Head.Number+1, uint64(firstSpan), uint64(1<<32), 0, false
-	for calls := 0; calls < previewCalls && source.Now() < began+previewSearch && (len(s.subjects) < s.most || len(s.unseen) > 0); calls++ {
+	hasTime := func() bool { return source.Now() < began+previewSearch || !read && turn < len(view.Informants) }
+	for calls := 0; calls < previewCalls && hasTime() && (len(s.subjects) < s.most || len(s.unseen) > 0); calls++ {
 		e, sought := view.Informants[turn%len(view.Informants)], *s.definition
 		if end = min(end, e.Highest.Number+1); end <= first {
 			break
@@ -142,7 +145,7 @@ func (s *search) run(source Source) (failure error) {
 			sought.Events = s.unseen
 		}
 		filter := filterOf(&sought, end-min(span, end-first), end-1)
-		results, err := source.Serve([]*Ask{{Of: e.Endpoint, Timeout: began + previewSearch + time.Second - source.Now(), Filter: filter}})
+		results, err := source.Serve([]*Ask{{Of: e.Endpoint, Timeout: previewCall, Filter: filter}})
 		if err != nil {
 			return err
 		}

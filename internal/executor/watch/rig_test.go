@@ -28,7 +28,7 @@ const invented = 1 << 40
 
 var (
 	changed    = common.Hash{1}
-	definition = &order.Watch{Name: "w", Contract: stops.Venue, Resolver: stops.Resolver, ResolverGas: 1, Events: []order.WatchedEvent{
+	definition = &order.Watch{Name: "w", Contract: stops.Venue, Resolver: stops.Resolver, ResolverGas: 1, Round: 100 * time.Second, Events: []order.WatchedEvent{
 		{Signature: "Changed(uint256)", Topic: changed, Subject: []order.LogWord{{Topic: 1}}},
 	}}
 	errDown = errors.New("down")
@@ -48,6 +48,10 @@ type node struct {
 	invents                  int
 	// span and reach, unless zero, bound a call's blocks and the subjects that its gas reaches.
 	span, reach int
+	// quirk, unless nil, has the last word on a search for logs.
+	quirk func(*chain.LogFilter, watch.Result) watch.Result
+	// pruned is the first block whose receipts it has.
+	pruned uint64
 
 	logCalls, refusals, resolved int
 }
@@ -66,6 +70,8 @@ type rig struct {
 	blocks []*block
 	final  uint64
 	halted bool
+	// misled means that a quorum leaves logs out, so that the cursor may pass them.
+	misled bool
 	nodes  []*node
 	// moody subjects get another answer from each endpoint.
 	moody map[uint64]bool
@@ -177,6 +183,11 @@ func (r *rig) serve(n *node, ask *watch.Ask) (result watch.Result) {
 		return watch.Result{Err: chain.ErrRefused}
 	case n.down, ask.At.Number > r.top(n).Number, ask.Question != nil && r.blocks[ask.At.Number].BlockRef != ask.At:
 		return watch.Result{Err: errDown}
+	case ask.Filter != nil && ask.Filter.ByReceipts && ask.Filter.To < n.pruned:
+		n.logCalls++
+		return watch.Result{Err: chain.ErrRefused}
+	case ask.Filter != nil && !ask.Filter.ByReceipts && n.quirk != nil:
+		return n.quirk(ask.Filter, r.logs(n, ask.Filter))
 	case ask.Filter != nil:
 		return r.logs(n, ask.Filter)
 	case ask.Question == nil:
@@ -279,7 +290,7 @@ func (r *rig) take(report *wire.Resolved) {
 	}
 	for ; r.next < report.Next; r.next++ {
 		for _, id := range r.blocks[r.next].changes {
-			if _, known := r.heard[id]; !known {
+			if _, known := r.heard[id]; !known && !r.misled {
 				r.Fatalf("the cursor passed block %d before its subject %d had an answer", r.next, id)
 			}
 		}
