@@ -4,7 +4,8 @@
 //   - A log is only a hint that a subject should be resolved, so one endpoint's word is enough, and a false one costs only a question.
 //   - An answer counts when a quorum of endpoints give the same bytes at one block.
 //   - Logs are read twice. Near the head that is for speed, and a reorg sends the readers back. The cursor rests only on the second reading,
-//     of final blocks by a quorum, which also reads the old logs. So no fault of the first can lose a subject.
+//     of final blocks by a quorum, which also reads the old logs. So no fault of the first can lose a subject. A slow third reading, on which
+//     nothing waits, has each endpoint look for what that quorum left out.
 //
 // See journal/watching-a-chain.md.
 package watch
