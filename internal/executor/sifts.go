@@ -14,7 +14,8 @@ func (e *executor) sift(shard int, ask *wire.Sift) {
 	e.mu.Lock()
 	f := e.followers[followerID{shard, ask.ChainID}]
 	e.mu.Unlock()
-	if f == nil {
+	configured := e.node.Current().Chain(ask.ChainID)
+	if f == nil || configured == nil {
 		return
 	}
 	kind := quota.Sweep
@@ -28,6 +29,6 @@ func (e *executor) sift(shard int, ask *wire.Sift) {
 		if head, current := f.chain.Current(); current {
 			at = head.BlockRef
 		}
-		e.store.Shards[shard].Send(&wire.Message{Sifted: follow.Sift(ctx, f.source, &f.chain.config.Profile, at, ask)})
+		e.store.Shards[shard].Send(&wire.Message{Sifted: follow.Sift(ctx, f.source, &f.chain.config.Profile, &configured.Policy, at, ask)})
 	})
 }

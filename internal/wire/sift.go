@@ -10,7 +10,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Sift SiftProbe SiftOrder Sifted Glimpse Sifting BlockedView
+//msgp:vartuple Sift SiftProbe SiftOrder Sifted Glimpse Sifting FeedTest BlockedView
 
 // Sift asks a chain's follower to read many orders at once, from version 8. That only decides which of them get a check.
 type Sift struct {
@@ -25,6 +25,9 @@ type Sift struct {
 	OfQueue bool
 	// At is the block to read, which is the chain's cursor. A leader of version 8 leaves it to the follower.
 	At order.BlockRef
+	// Feeds are to be fetched, and their update calls run from an address, which may be zero. A follower of version 8 tests none.
+	Feeds []order.Feed
+	From  common.Address
 }
 
 // SiftProbe is a condition's call.
@@ -48,6 +51,15 @@ type Sifted struct {
 	Block                 uint64
 	Probes                []Glimpse
 	Orders                []Sifting
+	Feeds                 []FeedTest
+}
+
+// FeedTest is what a follower has found of a feed. It may have neither passed nor failed.
+type FeedTest struct {
+	Passed  bool
+	Failure string
+	// Refused means that the failure is its update call's, and so may be that of the address.
+	Refused bool
 }
 
 // Told reports whether it has any answer.

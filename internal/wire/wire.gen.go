@@ -3677,6 +3677,68 @@ func (z Events) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z FeedTest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.Passed)
+	o = msgp.AppendString(o, z.Failure)
+	o = msgp.AppendBool(o, z.Refused)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *FeedTest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Passed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Passed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Failure, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Failure")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Refused, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Refused")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z FeedTest) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Failure) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Finality) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -16271,8 +16333,8 @@ func (z *Shares) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sift) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Number)
@@ -16297,6 +16359,19 @@ func (z *Sift) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.At.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "At")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Feeds)))
+	for za0003 := range z.Feeds {
+		o, err = z.Feeds[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Feeds", za0003)
+			return
+		}
+	}
+	o, err = (*packedAddress)(&z.From).MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "From")
 		return
 	}
 	return
@@ -16409,6 +16484,39 @@ func (z *Sift) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Feeds")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Feeds) >= int(zb0004) {
+			z.Feeds = (z.Feeds)[:zb0004]
+		} else {
+			z.Feeds = make([]order.Feed, zb0004)
+		}
+		for za0003 := range z.Feeds {
+			bts, err = z.Feeds[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Feeds", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = (*packedAddress)(&z.From).UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16431,7 +16539,11 @@ func (z *Sift) Msgsize() (s int) {
 	for za0002 := range z.Orders {
 		s += z.Orders[za0002].Msgsize()
 	}
-	s += msgp.BoolSize + z.At.Msgsize()
+	s += msgp.BoolSize + z.At.Msgsize() + msgp.ArrayHeaderSize
+	for za0003 := range z.Feeds {
+		s += z.Feeds[za0003].Msgsize()
+	}
+	s += (*packedAddress)(&z.From).Msgsize()
 	return
 }
 
@@ -16654,8 +16766,8 @@ func (z *SiftProbe) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Sifted) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Number)
@@ -16675,6 +16787,14 @@ func (z *Sifted) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Orders", za0002)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Feeds)))
+	for za0003 := range z.Feeds {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendBool(o, z.Feeds[za0003].Passed)
+		o = msgp.AppendString(o, z.Feeds[za0003].Failure)
+		o = msgp.AppendBool(o, z.Feeds[za0003].Refused)
 	}
 	return
 }
@@ -16770,6 +16890,65 @@ func (z *Sifted) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Feeds")
+			return
+		}
+		if zb0004 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Feeds) >= int(zb0004) {
+			z.Feeds = (z.Feeds)[:zb0004]
+		} else {
+			z.Feeds = make([]FeedTest, zb0004)
+		}
+		for za0003 := range z.Feeds {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Feeds", za0003)
+				return
+			}
+			for zb0005 > 0 {
+				z.Feeds[za0003].Passed, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Feeds", za0003, "Passed")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Feeds[za0003].Failure, bts, err = msgp.ReadStringBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Feeds", za0003, "Failure")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Feeds[za0003].Refused, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Feeds", za0003, "Refused")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16791,6 +16970,10 @@ func (z *Sifted) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Orders {
 		s += z.Orders[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Feeds {
+		s += 1 + msgp.BoolSize + msgp.StringPrefixSize + len(z.Feeds[za0003].Failure) + msgp.BoolSize
 	}
 	return
 }

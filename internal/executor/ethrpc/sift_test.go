@@ -161,7 +161,7 @@ func TestASiftPassesWheneverItsCheckDoes(t *testing.T) {
 	var found []wire.Sifting
 	for some := range slices.Chunk(ask.Orders, 100) {
 		part := &wire.Sift{Turn: 1, Orders: some, OfQueue: len(found)%200 == 0}
-		found = append(found, follow.Sift(t.Context(), n, n.profile(), head.BlockRef, part).Orders...)
+		found = append(found, follow.Sift(t.Context(), n, n.profile(), n.rules, head.BlockRef, part).Orders...)
 	}
 	passes := 0
 	for i, o := range ask.Orders {

@@ -7,6 +7,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -25,13 +26,14 @@ type opinion struct {
 }
 
 // Sift answers a leader's sift, unless the chain's head is zero for want of a current one. It keeps no state, so any number may run beside a Follower.
-func Sift(ctx context.Context, source Source, profile *chain.Profile, head order.BlockRef, ask *wire.Sift) *wire.Sifted {
+func Sift(ctx context.Context, source Source, profile *chain.Profile, rules *policy.Rules, head order.BlockRef, ask *wire.Sift) *wire.Sifted {
 	at := cmp.Or(ask.At, head)
 	answer := &wire.Sifted{ChainID: ask.ChainID, Term: ask.Term, Number: ask.Number, Block: at.Number}
 	if head == (order.BlockRef{}) {
 		return answer
 	}
 	s := sifter{source, at, cmp.Or(profile.ViewGas, restingGas)}
+	answer.Feeds = s.testFeeds(ctx, rules, ask.Feeds, ask.From)
 	glimpses, found := s.read(ctx, ask.Probes, ask.Orders, ask.Turn, ask.OfQueue)
 	answer.Probes, answer.Orders = glimpses, make([]wire.Sifting, len(found))
 	for i := range found {

@@ -35,7 +35,7 @@ func (e *executor) sift(ask *wire.Sift) {
 	}
 	f.Go(func(ctx context.Context, source follow.Source) {
 		aside := source.(*follower)
-		if answer := follow.Sift(ctx, sifter{aside, ask}, &c.Profile, at, ask); !aside.ended {
+		if answer := follow.Sift(ctx, sifter{aside, ask}, &c.Profile, &e.w.policy, at, ask); !aside.ended {
 			e.store.send(&wire.Message{Sifted: answer})
 		}
 	})
@@ -61,7 +61,7 @@ func (s sifter) Read(_ context.Context, at order.BlockRef, queries []chain.Query
 	}
 	for i, q := range whole {
 		switch {
-		case q.From == common.Address{} || answers[i].Status == chain.Unknown:
+		case q.From == common.Address{} || q.ViewGas == 0 || answers[i].Status == chain.Unknown:
 		case s.chain.unreadable:
 			answers[i] = chain.Answer{Detail: "contract not allowed"}
 		case s.chain.blocks[at.Hash].denies(cmp.Or(q.Guard, q.From)):
@@ -75,7 +75,7 @@ func (s sifter) Read(_ context.Context, at order.BlockRef, queries []chain.Query
 
 // rehearsesInTime waits for as long as a node runs the trades among some queries, or until the sift gives up.
 func (s sifter) rehearsesInTime(queries []chain.Query) bool {
-	takes, over := time.Duration(count(queries, func(q chain.Query) bool { return q.Simulates() }))*s.chain.rehearsalTime, false
+	takes, over := time.Duration(count(queries, func(q chain.Query) bool { return q.Simulates() && q.ViewGas != 0 }))*s.chain.rehearsalTime, false
 	if takes > 0 {
 		s.after(min(takes, wire.SiftTimeout), func() {
 			over = true

@@ -23,6 +23,9 @@ const fetchMark = "+fetch"
 // spoiltMark follows it in bytes that every contract refuses.
 const spoiltMark = "-spoilt"
 
+// frozenMark follows it in bytes that only a read of the price takes.
+const frozenMark = "-frozen"
+
 // updates verify the source's bytes.
 var updates = []policy.Update{{Feed: order.Feed{Source: "prices"}, Call: order.Call{To: common.Address{0x0a}, Value: uint256.Int{updateFee}, Data: []byte("verify")}}}
 
@@ -41,6 +44,8 @@ type source struct {
 	ages bool
 	// downFor, if set, is an executor whose own adapter is dead.
 	downFor *host
+	// frozenFor are the executors whose own adapters give bytes that are too old for the oracle, though a view takes them.
+	frozenFor []*host
 	// onlyID, if set, is the one feed that this adapter lacks.
 	onlyID string
 	// gone, if set, names a source that is down for all.
@@ -89,6 +94,9 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 	if s.ages && s.delay > 0 && !w.healed {
 		mark = agingMark
 	}
+	if slices.Contains(s.frozenFor, asker) && !w.healed {
+		mark = frozenMark
+	}
 	for _, feed := range chain.Feeds(queries) {
 		if !s.steady {
 			s.fetches++
@@ -119,7 +127,7 @@ func (s *source) fetch(w *world, asker *host, queries []chain.Query) (whole []ch
 }
 
 func (s *source) isRefused(data []byte) bool {
-	return bytes.HasSuffix(data, []byte(spoiltMark)) || s.tooOld != "" && bytes.HasSuffix(data, []byte(s.tooOld))
+	return bytes.HasSuffix(data, []byte(frozenMark)) && data[0] != readPrice || bytes.HasSuffix(data, []byte(spoiltMark)) || s.tooOld != "" && bytes.HasSuffix(data, []byte(s.tooOld))
 }
 
 // afterFetch calls read once a lane has fetched what its queries append. If nothing is left to ask a node, it answers the lane itself.

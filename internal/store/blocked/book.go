@@ -6,6 +6,8 @@
 package blocked
 
 import (
+	"iter"
+	"maps"
 	"math/bits"
 	"time"
 
@@ -19,6 +21,8 @@ type Book struct {
 	stops map[order.ID]*stop
 	// ofTag counts them by tag.
 	ofTag map[order.TagHash]int
+	// ofFeed counts how often they name each feed.
+	ofFeed map[order.Feed]int
 
 	// probes has the calls on which stops wait. ranked has them by their claim to be read at each block, and probeRound for the slow round.
 	probes     map[probeName]*probe
@@ -53,7 +57,7 @@ type Book struct {
 func New() *Book {
 	b := &Book{
 		stops: map[order.ID]*stop{}, ofTag: map[order.TagHash]int{}, probes: map[probeName]*probe{}, causes: map[causeKey]*cause{},
-		functions: map[function]*called{}, ranked: newTree((*probe).outranks), gates: newTree(gate.before), hopeful: &pile{},
+		functions: map[function]*called{}, ranked: newTree((*probe).outranks), gates: newTree(gate.before), hopeful: &pile{}, ofFeed: map[order.Feed]int{},
 	}
 	for class := range b.loose {
 		b.loose[class] = b.newPile(nil, nil, class)
@@ -110,6 +114,9 @@ const fewStops, classes = 8, 8
 // Len returns how many stops are blocked.
 func (b *Book) Len() int { return len(b.stops) }
 
+// Feeds yields those that the stops name, in no order.
+func (b *Book) Feeds() iter.Seq[order.Feed] { return maps.Keys(b.ofFeed) }
+
 // Changed takes one change of an order. old may be nil.
 func (b *Book) Changed(old, o *order.Order) {
 	if len(b.causes) > 0 && old != nil && o.HasSlot() && !old.HasSlot() {
@@ -153,6 +160,9 @@ func (b *Book) add(o *order.Order, wasWoken bool) {
 	}
 	b.stops[o.ID] = s
 	b.ofTag[tag]++
+	for feed := range o.Spec.Feeds() {
+		b.ofFeed[feed]++
+	}
 	b.blame(s, causeOf(o.Spec, &o.LastCheck.Failure, sifted), &o.LastCheck.Failure, o.BlockedSince())
 	b.put(s, b.loose[s.class], true)
 }
@@ -161,6 +171,11 @@ func (b *Book) remove(s *stop) {
 	tag := s.order.Spec.Share()
 	if b.ofTag[tag]--; b.ofTag[tag] == 0 {
 		delete(b.ofTag, tag)
+	}
+	for feed := range s.order.Spec.Feeds() {
+		if b.ofFeed[feed]--; b.ofFeed[feed] == 0 {
+			delete(b.ofFeed, feed)
+		}
 	}
 	b.lift(s)
 	b.dequeue(s)

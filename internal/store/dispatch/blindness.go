@@ -62,7 +62,13 @@ func (l *Leader) reviewSight(ls *lease, suspected bool, blindTo func() []order.F
 // unreadFeeds lists the feeds for which a chain's follower should make way.
 func (l *Leader) unreadFeeds(c *chainState) []order.Feed {
 	probes := l.ledger.ListProbes(c.state.ID, func(p *order.Probe) bool { return p.Append != nil })
-	return c.blindness.lostFeeds(probes, func(p *order.Probe) bool { return c.unreadable[p.Digest()] != nil }, c.book.unlisted == 0)
+	for _, feed := range c.sifting.feeds.failedFeeds() { // No trigger may rest on it.
+		if c.lacks(feed) {
+			probes = append(probes, order.Probe{Append: &feed})
+		}
+	}
+	unreadable := func(p *order.Probe) bool { return c.unreadable[p.Digest()] != nil || c.lacks(*p.Append) }
+	return c.blindness.lostFeeds(probes, unreadable, c.book.unlisted == 0 && !c.awaitsFeedTest())
 }
 
 // lostFeeds returns those of whose triggers most are unreadable. The rest prove nothing, since they may be too new to have been read.

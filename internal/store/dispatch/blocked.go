@@ -31,6 +31,7 @@ type sifting struct {
 	callTime time.Duration
 	// waking means that a Wake is on its way to the log.
 	waking bool
+	feeds  feedTests
 }
 
 type askedSift struct {
@@ -70,6 +71,7 @@ func (l *Leader) stepSifts(c *chainState) {
 		return
 	}
 	l.stepRehearsals(c)
+	l.stepFeedTests(c)
 	callTime := c.sifting.callTime
 	for f := l.schedule.NextSift(c.queue, callTime, l.now); f != nil; f = l.schedule.NextSift(c.queue, callTime, l.now) {
 		l.askSift(c, &wire.Sift{Turn: f.Turn, OfQueue: true}, f.Orders, nil, func(answer *wire.Sifted) {

@@ -14,6 +14,7 @@ import (
 func (l *Leader) shower() func(*order.Order) order.Redacted {
 	// A new count makes a new map.
 	unreadable, counts, suspensions, now := l.unreadableTriggers(), l.census.chains, l.suspensions, l.now.Wall
+	unfed := l.failedFeeds()
 	return func(o *order.Order) order.Redacted {
 		if chain := counts[o.Spec.ChainID]; chain != nil && o.State <= order.Queued {
 			if rule := chain.broken(o.Spec); rule != nil {
@@ -23,7 +24,7 @@ func (l *Leader) shower() func(*order.Order) order.Redacted {
 		if s := ledger.NewestCovering(suspensions, o.Spec); s != nil && o.State == order.Queued {
 			return order.Redact(delayed(o, now, fmt.Sprintf("the suspension %s keeps it from being signed", s.Name)))
 		}
-		return unreadable.shown(o)
+		return unreadable.shown(unfed.shown(o))
 	}
 }
 

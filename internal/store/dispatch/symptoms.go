@@ -167,14 +167,14 @@ func (c *chainState) unfedOrders(now time.Duration) string {
 	if why := c.queue.Unfed(now); why != "" {
 		return "a due order waits: " + why
 	}
-	s := &c.symptoms
-	if s.fedAt == 0 || c.unfedTrigger == "" {
+	s, why := &c.symptoms, cmp.Or(c.unfedTrigger, c.sifting.feeds.why())
+	if s.fedAt == 0 || why == "" {
 		s.fedAt = now
 	}
 	if now-s.fedAt < unreadablePatience {
 		return ""
 	}
-	return fmt.Sprintf("%s cannot read a trigger: %s", *c.recorded, c.unfedTrigger)
+	return fmt.Sprintf("%s cannot read a trigger: %s", *c.recorded, why)
 }
 
 // stalledFinality waits until the final block trails the cursor twice as far as when it last moved,
