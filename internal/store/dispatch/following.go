@@ -65,7 +65,7 @@ func (l *Leader) reviewFollowing() {
 		l.reviewRestart(c)
 		l.reviewAdvance(c)
 		l.askForLook(c)
-		l.reviewSight(&c.lease, len(c.unreadable) > 0, func() []order.Feed { return l.unreadFeeds(c) })
+		l.reviewSight(&c.lease, len(c.unreadable)+len(c.sifting.feeds.failed) > 0, func() []order.Feed { return l.unreadFeeds(c) })
 		l.schedule.ReviewNamed(c.queue, l.now)
 		for _, ln := range c.lanes {
 			l.reviewHolder(ln)
