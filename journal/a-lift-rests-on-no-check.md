@@ -15,7 +15,7 @@ The lift keeps its own entry, and takes the orders whose marks are no later. `Su
 | What of an order that a recovery holds? | It keeps its mark. One with no trigger and no `after` is due once its time has come. | Refusing the lift while any order is held: one client that never replays would block it for good. |
 | Can a revision escape a sweep that is under way? | No, the lift takes the order first | |
 | What does `--cancel` do at version 8? | It is refused, and names `kestrel upgrade` | A leader that cancels key by key: it cannot see an order that was revised, and an election would leave half a lift. |
-| And under a suspension that stood through the upgrade? | An order also counts if it has a verdict from that time, or if its story has gone on since the chain's oldest suspension was set | Refusing until that suspension has gone, which leaves only `--release`. |
+| And under a suspension that stood through the upgrade? | An order also counts if it has a verdict from that time, or if its story last went on between the chain's first suspension and the raise ([960 and 961](bug-960-a-lift-across-the-upgrade.md)) | Refusing until that suspension has gone, which leaves only `--release`. |
 | Which check does a rehearsal get? | A lane's cross-check, as a blocked stop does: the conditions, the call and the postconditions, on two endpoints that agree | A whole batch that stops before its signature: it takes a lane's turn from live orders, and an executor of version 8 would ask for that signature. |
 
 These were argued on paper.
@@ -24,7 +24,7 @@ These were argued on paper.
 
 - A stop-limit whose limit never held is now cancelled too. `suspend list` counts those apart, and the orders that would fail with them.
 - Checks are dearer than sifts. Ten thousand fired stops showed their passes after 0.7 s before, and after 3.3 s now, plain or guarded, in one run each on four busy cores. With 50 ms between checks, where there are now 20, it took 9 s. One lane checks 64 at a time, so distant endpoints slow that further. Rehearsals keep their eighth of a quota, by an estimate of their calls.
-- Of the time before the upgrade, a lift misses an order that was then revised to another chain, or gained or lost its trigger, without having passed. It may also take a stop that had fired long before, and that a recovery held.
+- Of the time before the upgrade, a lift misses an order that was then revised to another chain, or gained or lost its trigger, without having passed. It may also take a stop that fired in that time while nothing covered it, or that a recovery then held.
 
 **Evidence.** The simulation's checker follows from the log alone which orders have been due while suspended. It requires that a lift cancel each, that none is signed afterwards, and that no other is cancelled.
 `TestLiftSeeds` adds revisions, restores and wrong endpoints to the usual faults. Version 8's code fails it at the first seed. The fix passed 400 plain and 400 guarded seeds, with 14,000 cancellations and 941 rollbacks.

@@ -93,8 +93,8 @@ func (z *Rehearsal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 15
+	o = append(o, 0x9f)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o, err = (*packedAddress)(&z.Contract).MarshalMsg(o)
@@ -131,6 +131,11 @@ func (z *Suspension) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.UnmarkedFrom.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "UnmarkedFrom")
+		return
+	}
+	o, err = z.UnmarkedTo.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "UnmarkedTo")
 		return
 	}
 	return
@@ -268,6 +273,14 @@ func (z *Suspension) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.UnmarkedTo.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnmarkedTo")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -288,6 +301,6 @@ func (z *Suspension) Msgsize() (s int) {
 	} else {
 		s += msgp.Uint64Size
 	}
-	s += msgp.Uint64Size + z.UnmarkedFrom.Msgsize()
+	s += msgp.Uint64Size + z.UnmarkedFrom.Msgsize() + z.UnmarkedTo.Msgsize()
 	return
 }

@@ -41,8 +41,8 @@ type Suspension struct {
 	At *uint64
 	// LiftedIn is the entry of the lift that cancels, from version 9.
 	LiftedIn uint64
-	// UnmarkedFrom, unless zero, is the time of Since, which was before version 9.
-	UnmarkedFrom Time
+	// UnmarkedTo, unless zero, is when version 9 began, which was after Since. UnmarkedFrom is then no later than Since.
+	UnmarkedFrom, UnmarkedTo Time
 }
 
 // Rehearsal is what was found of an order while it was suspended.
@@ -103,7 +103,7 @@ func (o *Order) IsDue(now Time) bool {
 // under a suspension since the chain last had none. Every change marks an order that is due, so one without a mark has been due all along.
 func (s *Suspension) DueIn(o *Order, now Time) uint64 {
 	since, r := max(s.Since, 1), cmp.Or(o.Rehearsal, &Rehearsal{})
-	unmarked := max(r.PassedIn, r.FailedIn) >= since || s.UnmarkedFrom != 0 && o.Story != nil && o.Story.Until() >= s.UnmarkedFrom
+	unmarked := max(r.PassedIn, r.FailedIn) >= since || s.UnmarkedTo != 0 && o.Story != nil && s.UnmarkedFrom <= o.Story.Until() && o.Story.Until() <= s.UnmarkedTo
 	switch {
 	case r.DueIn >= since:
 		return r.DueIn

@@ -78,15 +78,20 @@ func TestALiftCancelsWhatHasBeenDueWhateverBecameOfIt(t *testing.T) {
 	}
 }
 
+// With version 8 at first, this is bug 961.
 func TestAStopThatFiredWhileNothingCoveredItIsSpared(t *testing.T) {
-	run(t, func(r *rig) {
-		r.suspend(order.Suspension{Name: "others", Prefix: "other"})
-		r.submit(spec("stop", stopAtFive), wire.Saved)
-		r.fall()
-		r.failCheck("stop", true)
-		r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
-		r.expect("stop", order.Waiting, "")
-	})
+	for _, version := range []uint8{8, ledger.Format} {
+		runAt(t, version, func(r *rig) {
+			r.suspend(order.Suspension{Name: "others", Prefix: "other"})
+			r.raiseTo(ledger.Format)
+			r.pass(time.Second)
+			r.submit(spec("stop", stopAtFive), wire.Saved)
+			r.fall()
+			r.failCheck("stop", true)
+			r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
+			r.expect("stop", order.Waiting, "")
+		})
+	}
 }
 
 // Bug 841.
@@ -208,5 +213,29 @@ func TestALiftTakesAClientsKeyThatStartsAsARunsDoes(t *testing.T) {
 		r.submit(spec("{kestrel-watch:mine"), wire.Saved)
 		r.liftAndCancel(lift, "")
 		r.expect("{kestrel-watch:mine", order.Failed, order.Cancelled)
+	})
+}
+
+// Bug 960.
+func TestALiftKnowsWhatWasDueUnderASuspensionThatVersion8Replaced(t *testing.T) {
+	runAt(t, 8, func(r *rig) {
+		r.do(ledger.Op{Term: 1})
+		r.submit(spec("fired a term before", stopAtFive), wire.Saved)
+		r.fall()
+		r.failCheck("fired a term before", true)
+		r.pass(time.Second)
+		r.do(ledger.Op{Term: 2})
+		first := r.suspend(order.Suspension{Name: "first"})
+		r.submit(spec("stop", stopAtFive), wire.Saved)
+		r.submit(spec("fired a term before", revisedOnce, stopAtFive, func(s *order.Spec) { s.MinBlock = 1 << 40 }), wire.Saved)
+		r.fall()
+		r.submit(spec("stop", revisedOnce, stopAtFive), wire.Saved)
+		r.pass(time.Second)
+		second := r.suspend(order.Suspension{Name: "second"})
+		r.operate(ledger.Op{Lift: first}, "")
+		r.raiseTo(ledger.Format)
+		r.liftAndCancel(second, "")
+		r.expect("stop", order.Failed, order.Cancelled)
+		r.expect("fired a term before", order.Waiting, "")
 	})
 }

@@ -80,10 +80,10 @@ func (l *Ledger) suspend(asked *order.Suspension) error {
 	}
 	s := *asked
 	s.Set, s.SetIn, s.LiftedBy, s.At = order.Change{By: l.by, At: l.now}, l.meta.Applied, "", nil
-	s.Since, s.LiftedIn, s.UnmarkedFrom = s.SetIn, 0, 0
+	s.Since, s.LiftedIn, s.UnmarkedFrom, s.UnmarkedTo = s.SetIn, 0, 0, 0
 	for _, other := range l.meta.Suspensions {
 		if other.ChainID == s.ChainID {
-			s.Since, s.UnmarkedFrom = other.Since, other.UnmarkedFrom
+			s.Since, s.UnmarkedFrom, s.UnmarkedTo = other.Since, other.UnmarkedFrom, other.UnmarkedTo
 		}
 	}
 	l.putSuspension(len(l.meta.Suspensions), &s)
@@ -209,12 +209,19 @@ func (l *Ledger) markDue(old, fresh *order.Order) {
 
 // dateUnmarked begins version 9. Under the suspensions that stand, only an order's story may show that it has been due.
 func (l *Ledger) dateUnmarked() {
-	all := l.meta.Suspensions
-	for at, s := range all {
+	for at, s := range l.meta.Suspensions {
 		dated := *s
-		dated.UnmarkedFrom = all[slices.IndexFunc(all, func(first *order.Suspension) bool { return first.ChainID == s.ChainID })].Set.At
+		dated.UnmarkedFrom, dated.UnmarkedTo = l.beganNoSoonerThan(s.Since), l.now
 		l.putSuspension(at, &dated)
 	}
+}
+
+// beganNoSoonerThan dates the entry that set a suspension. If another has replaced that one, only the earlier terms bound its time.
+func (l *Ledger) beganNoSoonerThan(setIn uint64) order.Time {
+	if at := slices.IndexFunc(l.meta.Suspensions, func(s *order.Suspension) bool { return s.SetIn == setIn }); at >= 0 {
+		return l.meta.Suspensions[at].Set.At
+	}
+	return endOf(slices.DeleteFunc(slices.Clone(l.lineage.Terms), func(t term) bool { return t.Last >= setIn }))
 }
 
 // Unreported returns those of some ended orders that no report of a suspension can need.
