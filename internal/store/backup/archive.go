@@ -45,12 +45,15 @@ type archiver struct {
 	failures int
 	// shrinking is how much of the last pass went on that, at the leader's pace.
 	shrinking time.Duration
+	// dueFrom is the day from which the next pass looks for orders to shrink. Empty is the oldest.
+	dueFrom string
 }
 
 func (a *archiver) run(ctx context.Context) {
 	var due time.Time
 	var last config.Backup
 	var trouble error
+	var worked time.Duration // Passes that follow at once share one rest.
 	a.repeat(ctx, archiveTask, func() (more bool, _ error) {
 		a.mu.Lock()
 		sources := a.survey.level()
@@ -70,13 +73,19 @@ func (a *archiver) run(ctx context.Context) {
 			more, err = a.pass(ctx, a.shelf.on(target), sources[a.failures%len(sources)], before)
 		}
 		took := time.Since(began) - a.shrinking
-		last, due, trouble, a.shrinking = settings, time.Now().Add(min(max(restPerPass*took, minArchiveRest), maxArchiveRest)), nil, 0
+		worked += took
+		last, due, trouble, a.shrinking = settings, time.Now().Add(min(max(restPerPass*worked, minArchiveRest), maxArchiveRest)), nil, 0
+		if !more {
+			worked = 0
+		}
 		if errors.Is(err, errShort) { // No other store would mend that.
 			trouble = fmt.Errorf("archiving: %w", err)
 			return false, trouble
 		} else if err != nil {
-			a.failures++
-			due, trouble = time.Now().Add(restFactor*took+listPeriod), fmt.Errorf("archiving: %w", err)
+			if a.failures++; a.failures <= len(sources) { // Another store may do better at once.
+				took = 0
+			}
+			due, trouble = time.Now().Add(min(restFactor*took+listPeriod, maxArchiveRest)), fmt.Errorf("archiving: %w", err)
 			return false, trouble
 		}
 		if a.failures = 0; more {
@@ -119,33 +128,48 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 	case len(drafts) == 0:
 		return false, found.short(shelf, offer.Shrunk)
 	}
-	var failure error
-	for _, file := range oldestFirst(slices.Collect(maps.Keys(drafts))) {
-		drafts[file].spares = found.spares[file]
-		now, err := a.replace(ctx, shelf, from, drafts[file], index)
-		if err != nil {
-			failure = fmt.Errorf("%s: %w", shelf.nameOf(file), err)
-			break // A later day may hold an order that this one has yet to give up.
-		}
-		if now.Digest = offer.Digests[file]; now.Size == 0 {
-			delete(index, file)
-		} else {
-			index[file] = now
-		}
-	}
-	if err := errors.Join(failure, shelf.writeIndex(ctx, index)); err != nil {
-		return false, err
+	again, failure := a.replaceAll(ctx, shelf, from, drafts, offer, found)
+	if err := errors.Join(failure, shelf.writeIndex(ctx, index)); err != nil || again {
+		return err == nil, err
 	}
 	if more, err = a.shrinkAll(ctx, shelf, drafts, index, time.Now().Add(shrinkingPerPass)); err != nil || more || offer.More {
 		return err == nil, err
 	}
+	if a.dueFrom = offer.DueNext; a.dueFrom != "" {
+		return true, nil
+	}
 	return false, found.short(shelf, offer.Shrunk)
+}
+
+// replaceAll stops at a failure, since a later day may hold an order that this one has yet to give up.
+// It also stops, and reports that, once the later days' drafts no longer fit the lines that this one keeps for them.
+func (a *archiver) replaceAll(ctx context.Context, shelf Shelf, from polled, drafts map[dayFile]*draft, offer dayOffer, found *listedArchive) (again bool, _ error) {
+	for _, file := range oldestFirst(slices.Collect(maps.Keys(drafts))) {
+		drafts[file].spares = found.spares[file]
+		now, err := a.replace(ctx, shelf, from, drafts[file], found.index)
+		if err != nil {
+			return false, fmt.Errorf("%s: %w", shelf.nameOf(file), err)
+		}
+		kept := found.index[file].Found
+		if now.Digest = offer.Digests[file]; now.Size == 0 {
+			delete(found.index, file)
+		} else {
+			found.index[file] = now
+		}
+		if !maps.Equal(kept, now.Found) {
+			found.index.doubtAfter(file)
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 // shrinkAll reports whether its time ran out.
 func (a *archiver) shrinkAll(ctx context.Context, shelf Shelf, drafts map[dayFile]*draft, index index, until time.Time) (more bool, _ error) {
 	defer func(began time.Time) { a.shrinking = time.Since(began) }(time.Now())
-	for _, file := range oldestFirst(slices.Collect(maps.Keys(drafts))) {
+	files := oldestFirst(slices.Collect(maps.Keys(drafts)))
+	slices.SortStableFunc(files, func(a, b dayFile) int { return cmp.Compare(b[0], a[0]) }) // Orders go before their carriers, which wait for them.
+	for _, file := range files {
 		count, err := a.shrink(ctx, shelf, drafts[file], index[file].Size, until)
 		if count > 0 {
 			a.log.Info("orders have shrunk", "day", file, "orders", count)
@@ -163,7 +187,7 @@ func (s Shelf) nameOf(file dayFile) string { return s.prefix + string(file) + da
 
 // readDays makes a draft of each file that a store offers.
 func (a *archiver) readDays(ctx context.Context, from polled, index index, drafts map[dayFile]*draft, due order.Time) (offer dayOffer, _ error) {
-	days := &dayRequest{Digests: map[dayFile]uint64{}, Due: due}
+	days := &dayRequest{Digests: map[dayFile]uint64{}, Due: due, DueFrom: a.dueFrom}
 	for file, was := range index {
 		if days.Digests[file] = was.Digest; was.Lost > 0 {
 			days.Again = append(days.Again, file)
@@ -195,7 +219,7 @@ var errEndedAnew = errors.New("an order no longer has the end for which an earli
 // fillDrafts gives errEndedAnew once it has edited the index, so that the next pass compares those days first.
 func (a *archiver) fillDrafts(fields *bufio.Reader, index index, drafts map[dayFile]*draft, due order.Time) (err error) {
 	keepers := maps.Clone(index)
-	maps.DeleteFunc(keepers, func(file dayFile, w written) bool { return len(w.Found) == 0 || drafts[file] != nil })
+	maps.DeleteFunc(keepers, func(_ dayFile, w written) bool { return len(w.Found) == 0 })
 	var outdated error
 	for row, line := []byte(nil), []byte(nil); ; {
 		if row, err = readField(fields, row); errors.Is(err, io.EOF) {
@@ -211,11 +235,12 @@ func (a *archiver) fillDrafts(fields *bufio.Reader, index index, drafts map[dayF
 		if d == nil {
 			return fmt.Errorf("it sent %q, which is of no day that it offered", o.Spec.Key)
 		}
-		if file := keepers.keeperOf(o.Spec.Key); file != "" && keepers[file].Found[o.Spec.Key] != ledger.EndOf(o).Found {
-			index[file], outdated = written{Size: keepers[file].Size}, errEndedAnew
+		keeper := keepers.keeperOf(o.Spec.Key)
+		if keeper != "" && drafts[keeper] == nil && keepers[keeper].Found[o.Spec.Key] != ledger.EndOf(o).Trade() {
+			index[keeper], outdated = written{Size: keepers[keeper].Size}, errEndedAnew
 		}
 		line = append(a.render(line[:0], order.Redact(o).Order()), '\n')
-		if err := d.add(o, line, due); err != nil {
+		if err := d.add(o, line, due, keeper != ""); err != nil {
 			return err
 		}
 	}

@@ -29,7 +29,7 @@ type draft struct {
 	noted        *bufio.Writer
 	// sum is that of the lines' hashes, whatever their order.
 	sum uint64
-	// found are the adopted orders. Their lines are held back, since a lost history may have left better ones.
+	// found are the adopted orders, and those whose lines an earlier day keeps. Their lines are held back, since a lost history may have left better ones.
 	found map[string]foundLine
 	// spares names those that the day has.
 	spares []string
@@ -80,8 +80,8 @@ func unnamedFile(dir string) (*os.File, error) {
 
 func (d *draft) discard() { _, _ = d.lines.Close(), d.notes.Close() } // Nothing more is read from them.
 
-func (d *draft) add(o *order.Order, line []byte, due order.Time) error {
-	if trade := ledger.EndOf(o).Found; trade != "" {
+func (d *draft) add(o *order.Order, line []byte, due order.Time, keptElsewhere bool) error {
+	if trade := ledger.EndOf(o).Found; trade != "" || keptElsewhere {
 		d.found[o.Spec.Key] = foundLine{trade, bytes.Clone(line)}
 		return nil
 	}

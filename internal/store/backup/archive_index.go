@@ -35,7 +35,7 @@ type written struct {
 	Lost int `json:",omitempty"`
 	// Shrunk counts the lines whose orders had shrunk.
 	Shrunk int `json:",omitempty"`
-	// Found are the lines that stand for orders which a recovery has found on a later day.
+	// Found are the lines that stand for orders which a recovery has found, or has seen end again, on a later day.
 	Found map[string]ledger.Trade `json:",omitempty"`
 }
 
@@ -47,6 +47,15 @@ func (x index) keeperOf(key string) dayFile {
 		}
 	}
 	return ""
+}
+
+// doubtAfter has the days after a file compared again. They leave out the lines that it keeps for them, and those have changed.
+func (x index) doubtAfter(keeper dayFile) {
+	for file, w := range x {
+		if w.Digest = 0; file.day() > keeper.day() {
+			x[file] = w
+		}
+	}
 }
 
 // listedArchive is what a shelf has of an archive.
@@ -91,6 +100,11 @@ func readArchive(ctx context.Context, shelf Shelf) (*listedArchive, error) {
 			found.index[file] = noted[file]
 		default:
 			found.index[file] = written{Size: stored.Size}
+		}
+	}
+	for file, was := range noted {
+		if len(was.Found) > len(found.index[file].Found) {
+			found.index.doubtAfter(file)
 		}
 	}
 	return found, err

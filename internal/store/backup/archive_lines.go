@@ -161,11 +161,11 @@ func (old *oldLines) settle(l *line, end ledger.End) error {
 	case end.Shrunk: // Even on another day, where another history's line has replaced its own. No store can write that again.
 		old.shrunk++
 	case fileOf(end.At, false).day() == old.file.day():
-	case fileOf(end.At, false).day() > old.file.day() && l.outdoes(end.Found):
+	case fileOf(end.At, false).day() > old.file.day() && l.outdoes(end.Trade()):
 		if old.kept == nil {
 			old.kept = map[string]ledger.Trade{}
 		}
-		old.kept[l.Key] = end.Found
+		old.kept[l.Key] = end.Trade()
 	default:
 		return nil
 	}

@@ -41,8 +41,9 @@ type dayRequest struct {
 	Digests map[dayFile]uint64
 	// Again are wanted even if they have not changed.
 	Again []dayFile
-	// Due is the time before which ended orders are to shrink, or zero. Their files are wanted too.
-	Due order.Time
+	// Due is the time before which ended orders are to shrink, or zero. Their files are wanted too, from the day DueFrom on.
+	Due     order.Time
+	DueFrom string `json:",omitempty"`
 }
 
 // dayOffer follows the answer. After it come the rows of its files, in no order.
@@ -50,6 +51,8 @@ type dayOffer struct {
 	Digests map[dayFile]uint64
 	// More means that other files are due too.
 	More bool
+	// DueNext, unless empty, is the first day of the files with orders to shrink that were left out.
+	DueNext string `json:",omitempty"`
 	// Shrunk counts, for every file, the lines that the store could not send again.
 	Shrunk map[dayFile]int
 }
@@ -57,15 +60,15 @@ type dayOffer struct {
 // offerDays finds the files whose rows have changed. The oldest go first, so that an order which has ended anew leaves
 // its old file before it enters the new one.
 func offerDays(view ledger.Disk, r *dayRequest, generation uint64, pace func(bytes int) error) (*dayOffer, error) {
-	digests, due := map[dayFile]uint64{}, map[dayFile]bool{}
+	digests, due, mayShrink := map[dayFile]uint64{}, map[dayFile]bool{}, ledger.MayShrink(view, r.Due)
 	for row := range ledger.AllEnded(view) {
 		file := fileOf(row.At, row.Carrier)
-		if digests[file] += xxhash.Sum64(row.Row); row.At < r.Due && !due[file] {
+		if digests[file] += xxhash.Sum64(row.Row); row.At < r.Due && !due[file] && file.day() >= r.DueFrom {
 			o := new(order.Order)
 			if _, err := o.UnmarshalMsg(row.Row); err != nil {
 				return nil, err
 			}
-			if isDue(o, r.Due) {
+			if mayShrink(o) {
 				due[file] = true
 			}
 		}
@@ -80,8 +83,12 @@ func offerDays(view ledger.Disk, r *dayRequest, generation uint64, pace func(byt
 	}
 	changed := slices.DeleteFunc(slices.Collect(maps.Keys(digests)), func(f dayFile) bool { return digests[f] == r.Digests[f] })
 	offer := &dayOffer{Digests: map[dayFile]uint64{}, More: len(changed) > filesPerPass, Shrunk: shrunkIn(view)}
+	shrinking := oldestFirst(slices.Collect(maps.Keys(due)))
+	if len(shrinking) > filesPerPass { // The leader may refuse the oldest for ever, so the others must get their turn.
+		shrinking, offer.DueNext = shrinking[:filesPerPass], shrinking[filesPerPass].day()
+	}
 	waits := func(f dayFile) bool { return offer.More && f.day() >= changed[filesPerPass].day() }
-	for _, files := range [][]dayFile{oldestFirst(changed), r.Again, oldestFirst(slices.Collect(maps.Keys(due)))[:min(len(due), filesPerPass)]} {
+	for _, files := range [][]dayFile{oldestFirst(changed), r.Again, shrinking} {
 		for _, file := range files {
 			if !waits(file) {
 				offer.Digests[file] = digests[file]

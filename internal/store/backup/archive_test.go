@@ -38,6 +38,9 @@ type books struct {
 	today int
 	// due is zero without retention.
 	due order.Time
+	// refused never shrink. dueFrom is all that one pass tells the next.
+	refused []order.ID
+	dueFrom string
 }
 
 func newBooks(t *testing.T) *books {
@@ -83,6 +86,7 @@ func (b *books) ask(_ context.Context, _ string, r request, use func(answer, io.
 		must.Do(b, out.Flush())
 	}
 	if r.Shrink != nil {
+		r.Shrink = slices.DeleteFunc(slices.Clone(r.Shrink), func(a ledger.Archived) bool { return slices.Contains(b.refused, a.Order) })
 		b.apply(ledger.Op{Shrink: &ledger.Shrink{Keep: 24 * time.Hour, Orders: r.Shrink}})
 	}
 	return use(answer{Standing: Standing{Generation: b.generation}, Archives: true, Ends: ledger.EndsOf(b.disk, r.Ends)}, &rest)
@@ -97,6 +101,8 @@ func (b *books) pass(target Target) (more bool, _ error) {
 	}}
 	a.settings = func() config.Backup { return config.Backup{OrderRetention: time.Duration(b.due)} }
 	a.survey.ranked = []polled{{Standing: Standing{Generation: b.generation, Leading: true}}}
+	a.dueFrom = b.dueFrom
+	defer func() { b.dueFrom = a.dueFrom }()
 	return a.pass(b.Context(), ShelfOf(target, "test", 0), polled{Standing: Standing{Generation: b.generation}}, b.due)
 }
 

@@ -54,7 +54,7 @@ func (l *Lag) Sample(commit uint64, configured bool, now time.Duration) {
 func (l *Lag) hear(p progress, store Standing) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.expected, l.progress.Trouble, l.progress.Broken, l.progress.ArchiveTrouble = true, p.Trouble, p.Broken, p.ArchiveTrouble
+	l.expected, l.progress.Trouble, l.progress.Broken, l.progress.Stuck, l.progress.ArchiveTrouble = true, p.Trouble, p.Broken, p.Stuck, p.ArchiveTrouble
 	// Otherwise the backup holds another history than this store's, or this store is behind.
 	if p.Generation == store.Generation && p.Saved <= store.Commit {
 		l.progress = p
@@ -89,19 +89,23 @@ func (l *Lag) ArchiveWarnings(shard int) []wire.Warning {
 	return []wire.Warning{{Kind: wire.ArchiveFailing, Node: "backup", Detail: fmt.Sprintf("shard %d: %s", shard, l.progress.ArchiveTrouble)}}
 }
 
-// Warnings returns a warning if the backup is late, or broken.
+// Warnings returns a warning if the backup is late, broken or stuck.
 func (l *Lag) Warnings(shard int) []wire.Warning {
 	lag, expected := l.Behind()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	detail := fmt.Sprintf("the backup of shard %d is at least %s behind", shard, lag.Round(time.Second))
-	if l.progress.Broken && expected {
+	switch {
+	case l.progress.Broken && expected:
 		detail = fmt.Sprintf("the target has lost part of the backup of shard %d, which cannot be restored in full until that is mended", shard)
-	} else if lag < lateAfter {
+	case lag >= lateAfter:
+	case l.progress.Stuck != "" && expected:
+		detail = fmt.Sprintf("the backup of shard %d keeps its log, but cannot write a base or prune, so its target keeps growing", shard)
+	default:
 		return nil
 	}
-	if l.progress.Trouble != "" {
-		detail += "; it last said: " + l.progress.Trouble
+	if trouble := cmp.Or(l.progress.Trouble, l.progress.Stuck); trouble != "" {
+		detail += "; it last said: " + trouble
 	}
 	return []wire.Warning{{Kind: wire.BackupLate, Node: "backup", Detail: detail}}
 }

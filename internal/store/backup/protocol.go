@@ -45,6 +45,8 @@ type progress struct {
 	Trouble string
 	// Broken means that the target has lost some of what was reported as saved.
 	Broken bool
+	// Stuck is why bases or pruning keep failing, if they do.
+	Stuck string `json:",omitempty"`
 	// ArchiveTrouble is why the archive's last pass failed, if it did.
 	ArchiveTrouble string `json:",omitempty"`
 }

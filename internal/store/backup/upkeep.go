@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// restFactor is how many times as long as a failed read of a base a store is left alone. The
+	// restFactor is how many times as long as a failed read of a base the stores are left alone, once each has failed. Such a
 	// failure may last, as a full disk does, and each read is of the whole state.
 	restFactor = 4
 	// baseSilence is how long a store may send nothing of a base. It doubles once every store has failed, since a large state takes long to copy.
@@ -44,6 +44,9 @@ type upkeep struct {
 	base *spooled
 	// failures counts the reads of a base that have failed in a row. Each tries the next store.
 	failures int
+	// readAt is when a base may next be read, after readErr.
+	readAt  time.Time
+	readErr error
 	// listAt is when the shelf is next listed.
 	listAt time.Time
 	// foreign are the foreign objects that have been reported.
@@ -62,7 +65,11 @@ func (u *upkeep) step(ctx context.Context) error {
 	u.mu.Lock()
 	current, written, sources := u.series, u.tip.last, u.survey.ranked
 	if current == nil || written == 0 {
+		heldUp := u.troubles[logTask] != ""
 		u.mu.Unlock()
+		if heldUp { // Perhaps for want of room.
+			return u.pruneOthers(ctx, current)
+		}
 		return nil
 	}
 	level := slices.ContainsFunc(sources, func(p polled) bool { return p.Commit >= written }) // Otherwise the stores may have gone back.
@@ -74,7 +81,11 @@ func (u *upkeep) step(ctx context.Context) error {
 	if !wanted || !u.hasKeysOf(current) { // The log's goroutine is about to begin a series for other keys.
 		return u.watch(ctx, current, chain)
 	}
-	if err := u.writeBase(ctx, current, sources); err != nil || u.base != nil { // That may last, and the old base must stand meanwhile.
+	err := u.writeBase(ctx, current, sources)
+	if err != nil {
+		u.note(&u.basing, err)
+	}
+	if err != nil || u.base != nil { // That may last, and the old base must stand meanwhile.
 		return errors.Join(err, u.watch(ctx, current, chain))
 	}
 	return nil
@@ -83,7 +94,7 @@ func (u *upkeep) step(ctx context.Context) error {
 // watch looks at the two ends of what a restore would read, and now and then at all of it.
 func (u *upkeep) watch(ctx context.Context, current *series, chain []object) error {
 	if len(chain) == 0 {
-		return nil
+		return u.pruneOthers(ctx, current)
 	}
 	looking, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -138,6 +149,7 @@ func (u *upkeep) writeBase(ctx context.Context, to *series, sources []polled) er
 	if u.dropBase(); up != nil {
 		up.pending = nil
 	}
+	u.note(&u.basing, nil)
 	u.log.Info("wrote a base", "object", base.Name, "bytes", whole, "uploaded", uploaded)
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -174,6 +186,9 @@ var errOtherHistory = errors.New("a base was of another history than the backup'
 
 // readBase leaves a base in hand, unless the log's goroutine has yet to find the stores or has left the series.
 func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) error {
+	if time.Now().Before(u.readAt) {
+		return u.readErr
+	}
 	sources = slices.DeleteFunc(slices.Clone(sources), func(p polled) bool { return p.Generation != of.generation })
 	held, err := u.shelf.reusable(ctx)
 	if err != nil {
@@ -198,13 +213,11 @@ func (u *upkeep) readBase(ctx context.Context, of *series, sources []polled) err
 	}
 	u.failures++
 	u.dropBase()
-	if !errors.Is(err, errSilent) {
-		select {
-		case <-time.After(restFactor * time.Since(began)):
-		case <-ctx.Done():
-		}
+	if u.failures > len(sources) && !errors.Is(err, errSilent) {
+		u.readAt = time.Now().Add(restFactor * time.Since(began))
 	}
-	return fmt.Errorf("reading a base from %s: %w", sources[i].name, err)
+	u.readErr = fmt.Errorf("reading a base from %s: %w", sources[i].name, err)
+	return u.readErr
 }
 
 // sumAt asks for the entry of a base that came without its sum.
@@ -254,19 +267,21 @@ func (u *upkeep) sealSpooled(name string, content io.Reader) (*io.SectionReader,
 	return io.NewSectionReader(u.base.file, from, to-from), cmp.Or(before, err, after)
 }
 
-// inspect forgets what the target has lost, which makes a base due. If it has lost nothing, it prunes.
-func (u *upkeep) inspect(ctx context.Context, current *series) error {
-	u.mu.Lock()
-	needed := current.chain()
-	u.mu.Unlock()
+// list also sets when the shelf is next listed, and reports foreign objects.
+func (u *upkeep) list(ctx context.Context) (_ *catalog, _ *stock, failure error) {
+	defer func() {
+		if failure != nil {
+			u.note(&u.pruning, failure)
+		}
+	}()
 	u.listAt = time.Now().Add(listPeriod)
 	found, err := u.shelf.catalog(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	stock, err := u.shelf.stock(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	count := len(stock.parts)
 	for _, s := range found.series {
@@ -279,6 +294,18 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 		}
 	}
 	u.foreign = found.foreign
+	return found, stock, nil
+}
+
+// inspect forgets what the target has lost, which makes a base due. If it has lost nothing, it prunes.
+func (u *upkeep) inspect(ctx context.Context, current *series) error {
+	u.mu.Lock()
+	needed := current.chain()
+	u.mu.Unlock()
+	found, stock, err := u.list(ctx)
+	if err != nil {
+		return err
+	}
 	lost, err := u.lost(ctx, needed, found)
 	if err != nil {
 		return err
@@ -307,38 +334,12 @@ func (u *upkeep) inspect(ctx context.Context, current *series) error {
 	if !found.hasBase(needed[0].Name) { // The listing is late, and the logs that follow that base would seem of no use.
 		return nil
 	}
-	if err := u.prune(ctx, found, stock, current.seriesID); err != nil {
-		return fmt.Errorf("pruning the target: %w", err)
+	if err := u.prune(ctx, found, stock, found.expired(u.keep(), current.seriesID)); err != nil {
+		return err
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	current.logs = slices.DeleteFunc(current.logs, func(o object) bool { return o.last < needed[0].last })
-	return nil
-}
-
-// prune deletes a base before its list. The next inspection then finds which parts that has left unnamed.
-func (u *upkeep) prune(ctx context.Context, found *catalog, stock *stock, own seriesID) error {
-	expired := found.expired(u.keep(), own)
-	for _, name := range slices.Clone(expired) {
-		if o, _ := parseObject(u.shelf.prefix, Stored{Name: name}); o.list != "" {
-			expired = append(expired, u.shelf.lists+o.list)
-		}
-	}
-	if err := u.sweep(ctx, stock, found); err != nil {
-		return err
-	}
-	return u.delete(ctx, append(expired, stock.expired(found)...))
-}
-
-func (u *upkeep) delete(ctx context.Context, names []string) error {
-	for _, name := range names {
-		deleting, cancel := context.WithTimeout(ctx, deleteTimeout)
-		err := u.shelf.Delete(deleting, name)
-		cancel()
-		if err != nil {
-			return err
-		}
-	}
 	return nil
 }
 

@@ -88,7 +88,7 @@ func (s *farStores) ask(ctx context.Context, name string, r request, use func(an
 		return err
 	}
 	s.mu.Lock()
-	own := &shard{generation: s.generation, log: s.log, compacted: s.compacted, leader: "a", reads: map[string]int{}}
+	own := &shard{generation: s.generation, origin: s.origin, log: s.log, compacted: s.compacted, leader: "a", reads: map[string]int{}}
 	s.mu.Unlock()
 	if s.elect {
 		own.leader = s.names()[time.Now().Unix()/2%5]

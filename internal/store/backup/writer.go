@@ -64,7 +64,8 @@ type writer struct {
 	// absent means that the target lacks the whole series. recheck, which outlasts that, has the upkeep list it.
 	absent, recheck bool
 	// troubles holds why each task's last step failed.
-	troubles [tasks]string
+	troubles        [tasks]string
+	basing, pruning chore
 }
 
 const (
@@ -198,7 +199,7 @@ func (w *writer) present(ctx context.Context, s *series) error {
 func (w *writer) progress() progress {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	p := progress{Trouble: cmp.Or(w.troubles[logTask], w.troubles[upkeepTask]), ArchiveTrouble: w.troubles[archiveTask]}
+	p := progress{Trouble: cmp.Or(w.troubles[logTask], w.troubles[upkeepTask]), ArchiveTrouble: w.troubles[archiveTask], Stuck: cmp.Or(w.basing.stuck, w.pruning.stuck)}
 	if w.series != nil {
 		p.Generation, p.Saved = w.series.generation, w.series.reach()
 		w.saved = max(w.saved, p.Saved)

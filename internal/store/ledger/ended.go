@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/tinylib/msgp/msgp"
@@ -30,9 +31,14 @@ func AllEnded(view Disk) iter.Seq[Ended] {
 type End struct {
 	At order.Time
 	// Found, unless empty, is the Trade of an adopted order.
-	Found  Trade `json:",omitempty"`
+	Found Trade `json:",omitempty"`
+	// Mined, unless empty, is that of any other whole order that was mined.
+	Mined  Trade `json:",omitempty"`
 	Shrunk bool  `json:",omitempty"`
 }
+
+// Trade returns whichever it has.
+func (e End) Trade() Trade { return cmp.Or(e.Found, e.Mined) }
 
 // Trade names a state, with the transaction and the block that gave it.
 type Trade string
@@ -42,10 +48,14 @@ func TradeOf(state, tx, block string) Trade { return Trade(state + " " + tx + " 
 
 // EndOf returns an order's.
 func EndOf(o *order.Order) End {
-	if o.Adoption == nil || o.Inclusion == nil {
+	if o.Inclusion == nil || o.Shrunk != nil && o.Adoption == nil {
 		return End{At: o.EndedAt, Shrunk: o.Shrunk != nil}
 	}
-	return End{At: o.EndedAt, Found: TradeOf(o.State.String(), o.Inclusion.Hash.Hex(), o.Inclusion.Block.Hash.Hex())}
+	trade := TradeOf(o.State.String(), o.Inclusion.Hash.Hex(), o.Inclusion.Block.Hash.Hex())
+	if o.Adoption == nil {
+		return End{At: o.EndedAt, Mined: trade}
+	}
+	return End{At: o.EndedAt, Found: trade}
 }
 
 // EndsOf returns each key's.

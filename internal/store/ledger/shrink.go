@@ -16,6 +16,9 @@ import (
 // ShrinksFrom is the first version that shrinks orders.
 const ShrinksFrom = 8
 
+// carriersWaitFrom is the first in which a carrier shrinks only after its members, whose hashes and slots lead to it.
+const carriersWaitFrom = 9
+
 // ArchivedAs names the version of an ended order that an archive has. Like the checksum, it leaves words out.
 func ArchivedAs(o *order.Order) Archived {
 	paid, story := o.PaidBefore(), summand(nil)
@@ -65,18 +68,53 @@ func (l *Ledger) shrink(op *Shrink) (count int) {
 	return count
 }
 
-// remembers reports whether a reorg that the ledger could follow, or a watch, may yet need an ended order.
+// remembers reports whether a reorg that the ledger could follow, a member or a watch may yet need an ended order.
 func (l *Ledger) remembers(o *order.Order) bool {
 	for try := range o.AllTries {
 		if c, ln := l.lane(try.Slot.Lane); ln != nil && (try.Slot.Nonce >= ln.Base || c.Fork != 0 || slices.Contains(c.Unjudged, o.ID)) {
 			return true
 		}
 	}
+	if o.IsCarrier() && l.version >= carriersWaitFrom {
+		members := membersOf(o)
+		l.fetch(members)
+		return slices.ContainsFunc(members, func(id order.ID) bool { return l.order(id).Shrunk == nil })
+	}
 	if name, s := l.RunOf(o); l.Watch(name) != nil {
 		record := l.Watch(name).Subject(s)
 		return record != nil && record.Lists(o.ID)
 	}
 	return false
+}
+
+func membersOf(carrier *order.Order) []order.ID {
+	ids := make([]order.ID, len(carrier.Manifest.Members))
+	for i := range ids {
+		ids[i] = carrier.Manifest.Members[i].Order
+	}
+	return ids
+}
+
+// MayShrink returns a test for the orders of a saved state that ended before due. It leaves out most of those that the ledger would refuse.
+func MayShrink(view Disk, due order.Time) func(*order.Order) bool {
+	bases := map[order.LaneID]order.Nonce{}
+	for _, value := range scanTable(view, tableLane) {
+		var ln laneRecord
+		mustDecode(value, &ln)
+		bases[ln.ID] = ln.Base
+	}
+	alone := func(o *order.Order) bool {
+		for try := range o.AllTries {
+			if base, known := bases[try.Slot.Lane]; known && try.Slot.Nonce >= base {
+				return false
+			}
+		}
+		return o.EndedAt < due && IsShrinkable(o)
+	}
+	return func(o *order.Order) bool {
+		stays := func(member *order.Order) bool { return member.Shrunk == nil && !alone(member) }
+		return alone(o) && (!o.IsCarrier() || !slices.ContainsFunc(readOrders(view, membersOf(o)), stays))
+	}
 }
 
 func (l *Ledger) shrinkOne(o *order.Order) {

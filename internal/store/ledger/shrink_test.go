@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -61,6 +62,34 @@ func TestOnlyAnOldEndThatTheArchiveHasShrinks(t *testing.T) {
 		if r.shrink(1, "a", "a"); r.LastEvent() != events {
 			r.Error("it made an event")
 		}
+	})
+}
+
+// Bug 886.
+func TestACarrierShrinksOnlyAfterItsMembers(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("stop", stopAtFive), spec("a"))
+		r.fall()
+		carrier := r.At(r.carry(laneA, "a", "stop")).Spec.Key
+		r.fates(outcomes{"stop": contracts.ConditionFalse})
+		r.include(laneA)
+		r.finalize()
+		offered := func() bool {
+			saved := r.Checkpoint()
+			saved.Write(r.disk)
+			r.Saved(saved)
+			return ledger.MayShrink(r.disk, r.now)(r.Order(carrier))
+		}
+		r.age()
+		if r.shrink(1, "a", carrier); offered() {
+			r.Error("it is offered while its stop is open")
+		}
+		r.cancel("stop", wire.NeverExecutes)
+		if r.age(); !offered() {
+			r.Error("it is not offered with its last member")
+		}
+		r.shrink(0, carrier)
+		r.shrink(2, "stop", carrier)
 	})
 }
 
