@@ -128,8 +128,8 @@ var Meanings = map[wire.WarningKind]Meaning{
 		Advice: "Run `kestrel backup init`, and start the backup.",
 	},
 	wire.BackupLate: {
-		Why:    "A shard's backup is behind. If every store were lost now, newer orders would be lost too.",
-		Advice: "Check that `kestrel backup` runs, and that it reaches the stores and its target. It catches up by itself.",
+		Why:    "A shard's backup is behind, or keeps failing to write a base or to prune. If every store were lost while it is behind, newer orders would be lost too.",
+		Advice: "Check that `kestrel backup` runs, that it reaches the stores and its target, and that the target and its `--data-dir` have room. It catches up by itself.",
 	},
 	wire.ArchiveFailing: {
 		Why:    "The backup cannot bring the archive of ended orders up to date. The stores keep what it lacks.",
