@@ -176,8 +176,7 @@ func (l *Leader) lostTopUps(c *chainState) []string {
 // planTopUps returns the transfers that a chain's treasury should begin now, or that fall due within some time at its keys' pace.
 func (l *Leader) planTopUps(c *chainState, within time.Duration) ([]order.Call, treasury.Shortage) {
 	t := &c.topUps
-	room, _ := l.payments.Room(t.payer.nextSlot(), t.rules)
-	purse := treasury.Purse{Balance: t.payer.state.Balance, CapLeft: room}
+	purse := treasury.Purse{Balance: t.payer.state.Balance, CapLeft: l.payments.Left(t.payer.nextSlot(), t.rules)}
 	awaited := map[*laneState]bool{}
 	for _, o := range t.open {
 		purse.Promise(o.Order)
@@ -203,7 +202,13 @@ func (l *Leader) planTopUps(c *chainState, within time.Duration) ([]order.Call, 
 		due := lately.Expect(l.backlog(ln, shared), max(shared, 1)) + pace*within.Seconds()
 		keys = append(keys, treasury.Key{Address: ln.id.Signer, Balance: ln.state.Balance, PerSecond: pace, Due: due})
 	}
-	return treasury.Plan(t.rules, purse, keys)
+	transfers, short := treasury.Plan(t.rules, purse, keys)
+	// What was signed in vain comes back nonce by nonce, so it stands in the way only if the next transfer does not fit.
+	if room, _ := l.payments.Room(t.payer.nextSlot(), t.rules); len(transfers) > 0 && transfers[0].Value.Gt(&room) {
+		purse.CapLeft = room
+		return treasury.Plan(t.rules, purse, keys)
+	}
+	return transfers, short
 }
 
 func (ln *laneState) nextSlot() order.Slot { return order.Slot{Lane: ln.id, Nonce: ln.state.Next} }
@@ -228,17 +233,19 @@ func (l *Leader) reviewTopUps(c *chainState) string {
 		return ""
 	}
 	transfers, short := l.planTopUps(c, 0)
-	able := t.payer.inService() && t.payer.queue.Health == wire.Healthy && l.payments.heard && !l.catchesUp(c)
-	if now := l.signableNow(t, transfers); able && len(now) > 0 {
+	ready, health := t.payer.inService() && l.payments.heard && !l.catchesUp(c), t.payer.queue.Health
+	able := ready && health == wire.Healthy
+	// Only a top-up that is signed in time can end this lane's slow_checks.
+	if now := l.signableNow(t, transfers); (able || ready && health == wire.SlowChecks) && len(now) > 0 {
 		l.proposeTopUps(t, l.submitTopUps(c, now))
 	}
 	return l.whyUnpaid(c, short, len(transfers) > 0 && !able)
 }
 
-// signableNow lets top-ups go one at a time over the nonces that were signed in vain. Each has a room of its own.
+// signableNow lets top-ups go one at a time while signatures fail, and over the nonces that were signed in vain. Each of those has a room of its own.
 func (l *Leader) signableNow(t *topUps, transfers []order.Call) []order.Call {
 	switch _, alone := l.payments.Room(t.payer.nextSlot(), t.rules); {
-	case !alone:
+	case !alone && t.payer.queue.Health != wire.SlowChecks:
 		return transfers
 	case slices.ContainsFunc(t.open, func(o *topUp) bool { return unsigned(o.Order) }):
 		return nil

@@ -1,0 +1,38 @@
+package dst
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// Bug 981. Only a write that is in time ends slow_checks, and a treasury's lane writes nothing but top-ups.
+func TestTopUpsResumeAfterALongOutageOfTheTreasurysKey(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"calm":     func(*world) {},
+		"election": func(w *world) { w.leader().kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				const payer = 2
+				sound := w.deadKey
+				w.deadKey = keyAddress(payer)
+				c.setBalance(0, 0)
+				c.setBalance(1, 0)
+				w.run(30 * time.Second)
+				fault(w)
+				w.run(4 * time.Minute)
+				require(w.laneView(payer).Health == wire.SlowChecks && w.warns(wire.TopUpsStopped), "the outage does not show")
+				require(len(w.checker.topUps()) <= 7, "%d top-ups were begun in vain", len(w.checker.topUps()))
+				for _, warning := range w.leader().running.leader.Warnings() {
+					require(!strings.Contains(warning.Detail, "daily cap"), "nothing is paid, and yet %s", warning.Detail)
+				}
+				w.deadKey = sound
+				w.awaitPaid(c, 2*topUpTarget)
+				require(w.laneView(payer).Health == wire.Healthy && !w.warns(wire.TopUpsStopped), "the outage still shows")
+			}, withTreasury(2*topUpTarget))
+		})
+	}
+}
