@@ -125,6 +125,8 @@ func (h *heldLane) Sign(request *wire.Sign, again bool, except []string) bool {
 	return h.executor.signers.sign(h.shard, request, again, except)
 }
 
+func (h *heldLane) PassOver(signer string) { h.executor.signers.passOver(signer) }
+
 func (h *heldLane) Signers() int { return len(h.executor.node.Current().Signers) }
 
 func (h *heldLane) Addresses() []common.Address { return h.executor.node.Current().SharedAddresses() }

@@ -94,6 +94,16 @@ func (s *signers) refusedBy(peer *signer, refusal *wire.Refusal) {
 	s.refused(refusal)
 }
 
+func (s *signers) passOver(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, peer := range s.all {
+		if peer.Name == name {
+			peer.slowAt = time.Now()
+		}
+	}
+}
+
 func (s *signers) set(peer *signer, conn *link.Conn, shards []int) {
 	s.mu.Lock()
 	changed := !slices.Equal(peer.shards, shards) || peer.cutOff()

@@ -15,3 +15,15 @@ func TestTheNextWriteAfterAThrottledOneGoesToAnotherSigner(t *testing.T) {
 		t.Fatal("the throttled signer is asked again")
 	}
 }
+
+// Bug 982.
+func TestSignersThatAreTooSlowTakeTurns(t *testing.T) {
+	s := &signers{all: []*signer{{shards: []int{0}}, {shards: []int{0}}}}
+	s.all[0].Name, s.all[1].Name = "signer-1", "signer-2"
+	for _, want := range []string{"signer-1", "signer-2", "signer-1"} {
+		if got := s.best(0, nil).Name; got != want {
+			t.Fatalf("%s is asked, not %s", got, want)
+		}
+		s.passOver(want)
+	}
+}

@@ -68,6 +68,8 @@ type World interface {
 	// Sign sends a request to a signer that except does not name, and reports whether it reaches one.
 	// If again is set, the last was slow.
 	Sign(request *wire.Sign, again bool, except []string) bool
+	// PassOver says that a signer was too slow, so that the next requests prefer another.
+	PassOver(signer string)
 	// SendRoom returns how many calls the endpoints' rate limits would let the lane send.
 	SendRoom() int
 	// AwaitQuota says that those limits have just kept back a signed transaction, or its check.

@@ -65,6 +65,7 @@ type rig struct {
 	ready                      wire.Ready
 	sends, probes, simulations int
 	missed                     bool
+	passedOver                 []string
 	// whys are the reasons for which no-ops were signed.
 	whys map[order.Nonce]order.Reason
 }
@@ -159,6 +160,7 @@ func (*rig) SendRoom() int                   { return maxWindow }
 func (*rig) HasRelays() bool                 { return false }
 func (*rig) Relay(uint64, [][]byte, bool)    { panic("the chain has no relay") }
 func (*rig) Withdraw(uint64, [][]byte)       { panic("the chain has no relay") }
+func (r *rig) PassOver(signer string)        { r.passedOver = append(r.passedOver, signer) }
 func (r *rig) Missed()                       { r.missed = true }
 
 func (r *rig) Confirm(id uint64, kind quota.Kind, at order.BlockRef, queries []chain.Query) {

@@ -35,6 +35,8 @@ type job struct {
 	// askedAt is when request was first sent, and hedgeAt when it is next.
 	askedAt, hedgeAt time.Duration
 	hedges           int
+	// worker is the signer that last said it was at work on request, if any has.
+	worker string
 	// refusers are the signers whose policy forbids the first transaction. price means that one
 	// forbade only its fees, and unanimous that they are all that are configured.
 	refusers         []string
@@ -139,6 +141,9 @@ func (l *Lane) written(id uint64, stale bool) {
 	} else {
 		s.staleWrites, s.trouble = 0, ""
 	}
+	if stale && j.worker != "" { // It was spared the hedge that would have shown it slow.
+		l.world.PassOver(j.worker)
+	}
 	s.hedge.Took(l.now-j.askedAt, len(j.request.Txs))
 	j.finish()
 }
@@ -157,7 +162,7 @@ func (l *Lane) Refused(refusal *wire.Refusal) {
 		}
 		switch {
 		case refusal.Working:
-			j.hedgeAt = math.MaxInt64
+			j.hedgeAt, j.worker = math.MaxInt64, refusal.Signer
 		case refusal.Throttled:
 			l.signing.silence.missed(l.now)
 			l.written(j.id, true)

@@ -266,6 +266,14 @@ func (h *heldLane) Sign(request *wire.Sign, again bool, except []string) bool {
 	return h.executor.bestSigner(except...) != nil
 }
 
+func (h *heldLane) PassOver(signer string) {
+	for _, link := range h.executor.signers {
+		if link.name == signer {
+			link.slowAt = h.w.now
+		}
+	}
+}
+
 func (h *heldLane) Signers() int { return len(h.w.signers) }
 
 func (h *heldLane) Addresses() (addresses []common.Address) {
