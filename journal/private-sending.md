@@ -14,7 +14,7 @@ By its documentation, Flashbots Protect also hides the pending nonce, drops what
 | Only the relay | Not built. It is never mined. |
 | Give it data or value, so that it is no cancellation | Not built. It changes what signers, the ledger and the audit call a no-op, and no cancellation would work while the relays are down. |
 | Only the nodes | Not built. The relay would keep offering the cancelled call. |
-| **Both** | Kept. It costs one more send for each relay. A send holds only calls or only no-ops, so a line that alternates takes a round trip for each. |
+| **Both** | Kept. It costs one more send for each relay. A send held only calls or only no-ops, until [bug 980](bug-980-a-mixed-line-crawls.md). |
 
 **2. A no-op that the clock asks for goes public only once a relay has answered for it, or for its call.** A relay that is down or hangs stops the clock, as any outage does. One that answers everything with an unknown error looks like a refused call.
 On a public chain the no-op is then refused too, and the call outbids it. Here sound nodes would mine it. So the relay gets it first, and the same recall follows. Three minutes of each outage cost no nonce, at 250 ms, 2 s and 12 s blocks. Each recall raises the tip by a fifth.

@@ -15,7 +15,7 @@ type slowRig struct {
 	read, commit time.Duration
 }
 
-func (r slowRig) after(delay time.Duration, do func()) {
+func (r *rig) after(delay time.Duration, do func()) {
 	due := r.clock + delay
 	var await func()
 	await = func() {

@@ -68,6 +68,8 @@ type broadcast struct {
 	// private means that calls go only to relays. withdrawals are the no-ops that those have yet to answer for, by their send.
 	private     bool
 	withdrawals map[uint64][]sentTx
+	// beside, unless nil, has no reply yet. It left with one of sends, and holds that one's slots which go the other way.
+	beside *send
 }
 
 type send struct {
@@ -150,7 +152,7 @@ func (l *Lane) skipsRecheck(s *openSlot) bool {
 	return s.offeredAt == 0 && o.IsCarrier() && o.Manifest.EnforcedReading == nil && l.current && l.stamped && o.InTime(l.stamp.Interval())
 }
 
-// stepBroadcast keeps one send in flight, in nonce order, since nodes drop what arrives far ahead.
+// stepBroadcast keeps one send in flight, in nonce order, since nodes drop what arrives far ahead. On a private chain it may be in two parts.
 func (l *Lane) stepBroadcast() {
 	b := &l.broadcast
 	l.trackPooled()
@@ -173,7 +175,7 @@ func (l *Lane) stepBroadcast() {
 			}
 		}
 	}
-	if l.now < b.nextAt || !l.state.Started {
+	if l.now < b.nextAt || !l.state.Started || b.beside != nil && l.now-b.beside.at < b.beside.patience {
 		return
 	}
 	next := &send{at: l.now}
@@ -251,7 +253,7 @@ func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
 			l.repair.hurry(l.now)
 			break
 		}
-		goesElsewhere := b.private && len(txs) > 0 && s.forRelay() != txs[0].forRelay()
+		goesElsewhere := b.private && len(txs) > 0 && s.forRelay() != txs[0].forRelay() && !l.maySendBothWays()
 		if len(txs) >= l.limitWith(s) || size > maxSendBytes || goesElsewhere {
 			break
 		}
@@ -290,6 +292,11 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 	}
 	if id == l.repeat.id {
 		l.repeated(result)
+		return
+	}
+	if beside := l.broadcast.beside; beside != nil && id == beside.id { // What it leaves unsent goes again in its turn.
+		l.broadcast.beside = nil
+		l.noteClasses(beside, &result)
 		return
 	}
 	b, first := &l.broadcast, l.slots[l.state.Mined]

@@ -71,19 +71,50 @@ func (l *Lane) vet(s *openSlot, class chain.Class) bool {
 	return true
 }
 
-// dispatch sends transactions that all go the same way.
-func (l *Lane) dispatch(next *send, raws [][]byte, again bool) {
-	switch {
-	case len(raws) == 0 || !l.broadcast.private:
-		l.world.Send(next.id, raws, again)
-	case !next.txs[0].ahead && next.txs[0].forRelay():
-		next.relayed = true
-		l.world.Relay(next.id, raws, again)
-	default:
-		l.broadcast.withdrawals[next.id] = next.txs
-		l.world.Withdraw(next.id, raws)
-		l.world.Send(next.id, raws, again)
+// maySendBothWays reports whether calls and no-ops may leave together. A sequencer takes nonces only in turn. And while relays may be in
+// an outage, a node that took a later no-op would hide that from the clock.
+func (l *Lane) maySendBothWays() bool {
+	first := l.slots[l.state.Mined]
+	if first == nil || !l.cfg.Profile.Replacement || l.cfg.Profile.HoldsSends() {
+		return false
 	}
+	return !first.forRelay() || first.isVetted() && !first.HadNoChance(l.now)
+}
+
+func (tx sentTx) forRelay() bool { return !tx.ahead && tx.openSlot.forRelay() }
+
+// dispatch sends each transaction its own way. Those that do not go as the first does leave in a send beside next.
+func (l *Lane) dispatch(next *send, raws [][]byte, again bool) {
+	if len(raws) == 0 || !l.broadcast.private {
+		l.world.Send(next.id, raws, again)
+		return
+	}
+	txs := next.txs
+	next.txs, next.relayed = nil, txs[0].forRelay()
+	beside := &send{at: next.at, patience: next.patience, relayed: !next.relayed}
+	var nextRaws, besideRaws [][]byte
+	for i, tx := range txs {
+		if tx.forRelay() == next.relayed {
+			next.txs, nextRaws = append(next.txs, tx), append(nextRaws, raws[i])
+		} else {
+			beside.txs, besideRaws = append(beside.txs, tx), append(besideRaws, raws[i])
+		}
+	}
+	l.sendPrivately(next, nextRaws, again)
+	if len(besideRaws) > 0 {
+		beside.id, l.broadcast.beside = l.nextID(), beside
+		l.sendPrivately(beside, besideRaws, false)
+	}
+}
+
+func (l *Lane) sendPrivately(s *send, raws [][]byte, again bool) {
+	if s.relayed {
+		l.world.Relay(s.id, raws, again)
+		return
+	}
+	l.broadcast.withdrawals[s.id] = s.txs
+	l.world.Withdraw(s.id, raws)
+	l.world.Send(s.id, raws, again)
 }
 
 // Withdrawn takes the answer to a Withdraw: whether every relay has answered for all of it.

@@ -30,15 +30,23 @@ func (l *Lane) dropWithheld(id uint64, result *chain.Sent) (all bool) {
 	b, left := &l.broadcast, len(result.Classes)-result.Withheld
 	result.Classes = result.Classes[:left]
 	if i := slices.IndexFunc(b.sends, func(s *send) bool { return s.id == id }); i >= 0 {
-		for _, s := range b.sends[i].txs[left:] {
-			l.withhold(s.openSlot)
-		}
-		b.sends[i].txs, b.nextAt = b.sends[i].txs[:left], l.now+quotaPoll
-		if left == 0 {
+		if l.withholdFrom(b.sends[i], left); left == 0 {
 			b.sends = slices.Delete(b.sends, i, i+1)
+		}
+	} else if b.beside != nil && b.beside.id == id {
+		if l.withholdFrom(b.beside, left); left == 0 {
+			b.beside = nil
 		}
 	}
 	return left == 0
+}
+
+// withholdFrom leaves a send with its first transactions.
+func (l *Lane) withholdFrom(sent *send, left int) {
+	for _, s := range sent.txs[left:] {
+		l.withhold(s.openSlot)
+	}
+	sent.txs, l.broadcast.nextAt = sent.txs[:left], l.now+quotaPoll
 }
 
 // unpaidPart bounds what lanes without credit spend on rechecks, at one part in so many of the quota.
