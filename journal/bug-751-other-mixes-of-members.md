@@ -48,6 +48,7 @@ These are the states with a wrong answer, of 792, on go-ethereum's EVM. The surv
 | Widening on every chain | **It broke [bug 505's](bug-505-only-small-transactions-are-mined.md) test.** On a chain that takes only 3,000,000 gas, even the smallest half was too large. |
 | Narrowing once blocks have ignored a carrier twice | Too late: the first halves were already signed wide. It now starts at the first block. |
 | Narrowing, and still widening a lone member everywhere | A lone carrier has no halves, so it blocked its lane for 25 s, and slices expired. A lone member is now widened only on a chain with a preset. |
+| Widening wherever the key could pay at today's price | **An independent tester, a model, broke it.** A carrier's gas is fixed, so its highest price fell 2.6 times. Orders that 70a418de traded failed as `fee_limit` in a spike of 12 times, and at 320 gwei under the nodes' cap of one coin. At 255 gwei a carrier held 8 members for 142. The carrier is now built as before, and widened only if it keeps every member, and either its highest price or 64 times the market's. |
 
 The leader's width is a `halving.Limit` beside the two that size a company. It is safe to forget: a new leader learns it from the next ignored carrier.
 
@@ -60,12 +61,13 @@ The leader's width is a `halving.Limit` beside the two that size a company. It i
 | Of those 54, left unreached behind one that burns its limit | 6 | 19 |
 | The least balance that signs a member | The same | The same |
 
-A key that is short of funds keeps fewer carriers open. The end of a full block loses 2,000,000 gas of room.
+A key that is short of funds keeps fewer carriers open. The end of a full block loses 2,000,000 gas of room. A rise of over 64 times within a call's minute can price out a wide carrier where a narrow one would have gone.
+Under the nodes' cap of one coin, a lone member has its wide limit up to 4.6 gwei and a full carrier up to 1.4. So **on Ethereum in a dear cascade, the threshold has not moved.**
 
 ## Plain orders keep their limits
 
 A plain order reserves its own limit at the fee cap, where a carrier reserves the spare gas once. At 3,000,000 for the simulator's 104,000, each open nonce would hold 29 times the funds. On Ethereum at a base fee of 20 gwei, with 16 nonces open, that is 7.7 coins a key in place of 0.27. These are sums, and were not run.
 A key that lacks that would send fewer orders in a cascade, which harms every venue to protect the few that hide a lack of gas. Their orders can state a `gas_limit`, or use the guard.
 
-**Tests.** `TestAMemberTradesWhereOneAheadMakesWorkAndTheOneThatClearsItIsSkipped` and `TestALoneMemberTradesAfterAStrangerHasMadeWorkForIt` fail without the wide limit. `TestAWideLimitKeepsNoOrderFromBeingSigned` has each case that must go without it.
+**Tests.** `TestAMemberTradesWhereOneAheadMakesWorkAndTheOneThatClearsItIsSkipped` and `TestALoneMemberTradesAfterAStrangerHasMadeWorkForIt` fail without the wide limit. `TestAWideLimitKeepsNoOrderFromBeingSigned` has each case that must go without it, with `TestAWideLimitTakesFromACarrierNeitherAMemberNorAPriceThatItMayNeed`.
 `TestOpenBug751AMemberTradesWhereTheWorkThatNoCheckSawPassesItsWideLimit` shows what is left.

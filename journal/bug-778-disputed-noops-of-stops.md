@@ -28,9 +28,11 @@ The audit names five of the eight. The chain's log shows the same for every nonc
 
 | Tries | What the judge asked that the manual does not | The rule now | Planted on each side |
 |---|---|---|---|
-| 8 | A bump of a call whose check fails, which invariant 7 forbids. The demand that no pool hold it had guarded the early no-op, which [is deleted](bug-479-early-noop-after-a-passing-failure.md#the-early-no-op-is-deleted). | A pooled stop counts as kept back from when no block would take it at any price that it was sent with. That must be 5 s at least, and its check must have failed since. | Outbid or paying enough; a block with room just over and just under 5 s before; a trigger that held for long enough to bump |
-| 3 | That a check see a block which came after it | Blocks of the last `max_check_age` are left out | A trigger that held a second before the no-op, and as it was signed |
+| 8 | A bump of a call whose check fails, which invariant 7 forbids. The demand that no pool hold it had guarded the early no-op, which [is deleted](bug-479-early-noop-after-a-passing-failure.md#the-early-no-op-is-deleted). | A pooled stop counts as kept back from the first block that outbid its newest price, if none of the last 5 s would have taken it. Its check must have failed since. | Outbid or paying enough; a block with room just over and just under 5 s before; a trigger that held for long enough to bump |
+| 3 | That a check see a block which came after it | Blocks of the last 500 ms are left out | A trigger that held a second before the no-op, and as it was signed |
 | 4 | `simulation_reverted` for a call that no check was due for | The 7 s also run from when the call came to stand first | First for 10 s, and for 6 |
+
+A second reader, a model, found the third rule as strict as the manual, and planted a violation that each of the other two let through. One block with room had restarted the first rule's count, and the second had gone by `max_check_age`, which one scenario sets to 30 s. Both were tightened, and those cases are in the tests.
 
 `TestAnUnfiredStopThatIsOutbidGetsItsNoopAfter25s` takes the place of the test that was expected to fail.
 

@@ -6,7 +6,6 @@ import { failureError, type ProviderError, unknownError } from "./provider-error
 import { wasSigned } from "./receipts.ts";
 import { Renewals } from "./renewals.ts";
 import { Saved } from "./saved.ts";
-import { Told } from "./turns.ts";
 import type { Hex, Order } from "./types.ts";
 
 export class Job {
@@ -17,7 +16,6 @@ export class Job {
   readonly orders: Renewals;
   /** The key behind each hash that the script was given. viem reads a receipt again by the hash that it shows. */
   readonly given = new Map<Hex, string>();
-  readonly told = new Told();
   /** The names of the steps whose functions are running. */
   readonly running: string[] = [];
 

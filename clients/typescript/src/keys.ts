@@ -81,10 +81,13 @@ export class Keys {
     return [...found.values()].sort((a, b) => Number(a.acceptedAt) - Number(b.acceptedAt));
   }
 
-  /** Saves a failure under a key, unless an order has got there first. It returns what the key then holds. */
-  async bar(key: string): Promise<Order> {
+  /** Saves a failure under a key, unless an order has got there first. It returns what the key then holds, after `hit` if it has cancelled an order. */
+  async bar(key: string, hit?: () => Promise<unknown>): Promise<Order> {
     try {
-      return (await unlessUnknown(this.#kestrel.get(key))) ?? (await this.#kestrel.cancel(key));
+      const found = await unlessUnknown(this.#kestrel.get(key));
+      const order = found ?? (await this.#kestrel.cancel(key));
+      if (!found && !order.unknownKey) await hit?.();
+      return order;
     } catch (error) {
       if (error instanceof ConflictError && error.problem?.order) return error.problem.order;
       throw error;

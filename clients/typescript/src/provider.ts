@@ -98,7 +98,7 @@ export class KestrelProvider implements Eip1193Provider {
     this.#calls = job instanceof KestrelProvider ? job.#calls : new Calls(this.#job);
     const prefixes = shared(() => this.#job.keys.prefixes(chainId, signer));
     this.#sender = { prefixes, repeats, once: ordered && signer !== undefined };
-    if (ordered) this.#turns = new Turns(this.#job.orders, this.#job.told, signer);
+    if (ordered) this.#turns = new Turns(this.#job.orders, signer);
   }
 
   readonly request = this.#serve((call) => this.#send(call));
@@ -116,6 +116,7 @@ export class KestrelProvider implements Eip1193Provider {
       shows: async (block) => Number(await this.#endpoint.read<Hex>("eth_blockNumber", [])) >= block,
       chainId: this.#config.chainId,
       turn: this.#nextTurn(),
+      told: this.#turns?.told,
       once: this.#sender.once && !final, // Nothing follows a step before it has returned.
       final,
     });
@@ -312,7 +313,7 @@ export class KestrelProvider implements Eip1193Provider {
     const block = await this.#endpoint.read<{ hash: Hex; number: Hex } | null>("eth_getBlockByNumber", [at, false]);
     if (!block) return null;
     this.#calls.toldOfFailure(key);
-    this.#job.told.failure(key);
+    this.#turns?.told.failure(key);
     return failedReceipt(handleOf(key), this.#account, order, block);
   }
 
@@ -330,7 +331,7 @@ export class KestrelProvider implements Eip1193Provider {
     const member = await this.#job.kestrel.get(order.key, { include: "logs" });
     const agreed = member.outcome === "succeeded" && member.blockHash === receipt.blockHash;
     if (!agreed) return null;
-    this.#job.told.success(key);
+    this.#turns?.told.success(key, member);
     return memberReceipt(handleOf(key), member, receipt);
   }
 }

@@ -5,6 +5,7 @@ import { handleOf, type Job, judged, sendError } from "./job.ts";
 import { type Call, digest } from "./keys.ts";
 import { codes, ProviderError, StepFailedError, unknownError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
+import type { Told } from "./told.ts";
 import type { Turn } from "./turns.ts";
 import type { Condition, Hex, NewOrder, Order } from "./types.ts";
 
@@ -25,6 +26,7 @@ export interface StepSender {
   shows(block: number): Promise<boolean>;
   chainId: number;
   turn: Turn;
+  told?: Told;
   once: boolean;
   final: boolean;
 }
@@ -33,6 +35,8 @@ export interface StepSender {
 const maxTries = 16;
 const pollMs = 250;
 const maxWrappers = 10;
+/** How long a run that has cancelled another's order may take to say so. */
+const barredWithinMs = 5000;
 /** How much of its name a step's key shows. */
 const labelLength = 32;
 /** This leaves room in a key for the rest of a step's. */
@@ -49,6 +53,8 @@ function normal(name: string): string {
   return spaced.replace(/(?<![a-z\d])0x[\da-f]+(?![a-z\d])/gi, (hex) => hex.toLowerCase());
 }
 
+type Note = "barring" | "barred";
+
 export class Step {
   readonly #job: Job;
   readonly #name: string;
@@ -59,6 +65,8 @@ export class Step {
   /** What this run's function threw last. */
   #thrown?: { key: string; error: unknown };
   #secondSend?: ProviderError;
+  /** How many successes came before its own, if a reorg has failed that. The later ones followed it, and do not hold it back. */
+  #follows?: number;
 
   constructor(job: Job, name: string, { tries = 1, preconditions, oco, ...rest }: StepOptions, sender: StepSender) {
     const [unknown] = Object.keys(rest);
@@ -80,19 +88,19 @@ export class Step {
   async make(): Promise<Order> {
     const order = await this.#success();
     this.#sender.turn.taken(order.key);
-    this.#job.told.success(order.key);
+    this.#sender.told?.success(order.key, order);
     if (this.#secondSend) throw this.#secondSend;
     return order;
   }
 
   async #success(): Promise<Order> {
-    const { claim, saved, told } = this.#job;
+    const { claim, saved } = this.#job;
     await claim.make();
     for (let number = 0; ; ) {
       const key = await this.#keyOf(number);
       const order = await this.#end((await saved.read(key)) ?? (await this.#try(key)));
       if (!order.failure) return order;
-      told.failure(key);
+      this.#follows ??= this.#sender.told?.failure(key);
       const all = await Promise.all(Array.from({ length: maxTries }, async (_, i) => saved.read(await this.#keyOf(i))));
       const next = all.findIndex((one, i) => one && (one.state === "confirmed" || i > number));
       const isLast = next < 0 && (await this.#isLastTry(order));
@@ -113,20 +121,25 @@ export class Step {
   /** Whether the step gets no try after this one, however many it has left: another of its set has won, or somebody has cancelled its call. */
   async #isLastTry({ key, failure, unknownKey }: Order): Promise<boolean> {
     if (failure?.reason !== "cancelled" || unknownKey) return failure?.reason === "superseded";
-    return !(await this.#job.saved.read(this.#noteOf(key)));
+    const has = (note: Note) => this.#job.saved.read(this.#keyOfNote(note, key));
+    if (!(await has("barring"))) return true;
+    // That run may have died before its cancellation, which is then somebody else's.
+    for (const end = performance.now() + barredWithinMs; performance.now() < end; await pause(pollMs))
+      if (await has("barred")) return false;
+    return true;
   }
 
-  /** Saves a try's failure. Another run's order may land just before that and be cancelled by it, so a note first says whose wish it is. */
+  /** Saves a try's failure. Another run's order may land just before that and be cancelled by it, so notes say whose doing that is. */
   async #bar(key: string): Promise<Order> {
     const { kestrel, keys, saved } = this.#job;
-    const order = await saved.read(key);
-    if (order) return order;
-    await kestrel.cancel(this.#noteOf(key));
-    return keys.bar(key);
+    const found = await saved.read(key);
+    if (found) return found;
+    await kestrel.cancel(this.#keyOfNote("barring", key));
+    return keys.bar(key, () => kestrel.cancel(this.#keyOfNote("barred", key)));
   }
 
-  #noteOf(key: string): string {
-    return `${this.#job.keys.home}barred-${handleOf(key)}`;
+  #keyOfNote(note: Note, key: string): string {
+    return `${this.#job.keys.home}${note}-${handleOf(key)}`;
   }
 
   /** Runs the function, and returns what the key then holds. If nothing has been saved, and no outage can explain that, it is a failure. */
@@ -188,7 +201,7 @@ export class Step {
   async #save(key: string, call: Call): Promise<ProviderError | undefined> {
     const { kestrel, keys, saved } = this.#job;
     const { turn, once } = this.#sender;
-    const [oco, after] = await Promise.all([keys.set(...this.#set), turn.come().catch(notAVerdict)]);
+    const [oco, after] = await Promise.all([keys.set(...this.#set), turn.come(this.#follows).catch(notAVerdict)]);
     const request = { ...call, key, oco, after, once, preconditions: this.#preconditions };
     try {
       await kestrel.submit(request);

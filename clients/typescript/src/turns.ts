@@ -1,13 +1,18 @@
 // Keeps a script's sends in order, as a wallet's nonces do. Kestrel's own do not: an order can get a later nonce, or another key.
+import { codes, ProviderError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
+import { hasSucceeded, Told } from "./told.ts";
 import type { Address, Order, State } from "./types.ts";
 
 /** How often an order is read while a block holds a try that did not decide it. */
 const pollMs = 250;
 
 export interface Turn {
-  /** Resolves once the earlier sends have had their turns, with the key to give as `after`, if any. */
-  come(): Promise<string | undefined>;
+  /**
+   * Resolves once the earlier sends have had their turns, with the key to give as `after`, if any.
+   * It throws if a reorg has failed a success that the script believes in. With `first`, only so many of those count.
+   */
+  come(first?: number): Promise<string | undefined>;
   /** Makes later sends follow this order. */
   taken(key: string): void;
 }
@@ -28,41 +33,17 @@ export const anyTime: Turn = { come: async () => undefined, taken() {} };
 export const failedItsTurn = ({ state, outcome, signerNamed, tries }: Order): boolean =>
   state === "failed" || (outcome === "reverted" && signerNamed === true && !tries?.some(({ open }) => open));
 
-/** The steps and guarded calls that the script believes to have succeeded. A reorg can fail them later. */
-export class Told {
-  /** Oldest first. */
-  readonly #successes = new Set<string>();
-
-  success(key: string): void {
-    this.#successes.add(key);
-  }
-
-  /** A script that hears of a reorg knows that what followed this call is in doubt too. */
-  failure(key: string): void {
-    if (!this.believes(key)) return;
-    const keys = [...this.#successes];
-    for (const doubted of keys.slice(keys.indexOf(key))) this.#successes.delete(doubted);
-  }
-
-  believes(key: string): boolean {
-    return this.#successes.has(key);
-  }
-}
-
-const hasSucceeded = ({ state, outcome }: Order) => state === "confirmed" || outcome === "succeeded";
-
 /** A send follows those that had returned when it began. Sends that overlap have no order, and can share a carrier. */
 export class Turns {
+  readonly told = new Told();
   readonly #orders: Orders;
-  readonly #told: Told;
   readonly #signer?: Address;
   /** The keys of the sends that no other follows yet. */
   readonly #last = new Set<string>();
   readonly #waits = new Map<string, Promise<Order | undefined>>();
 
-  constructor(orders: Orders, told: Told, signer?: Address) {
+  constructor(orders: Orders, signer?: Address) {
     this.#orders = orders;
-    this.#told = told;
     this.#signer = signer;
   }
 
@@ -70,8 +51,11 @@ export class Turns {
     const earlier = [...this.#last];
     let follows = false;
     return {
-      come: async () => {
+      come: async (first = Infinity) => {
         const after = await this.#follow(earlier);
+        const undone = await this.told.undone(first, (key) => this.#hadTurn(key));
+        const message = `a reorg has failed ${undone}, so no later call is sent until the script makes that step again, or reads that receipt`;
+        if (undone) throw new ProviderError({ code: codes.rejected, message });
         follows = true;
         return after;
       },
@@ -82,13 +66,10 @@ export class Turns {
     };
   }
 
-  /** Waits until no reorg could put a new order ahead of these. It returns the one that the order must name. */
+  /** Waits until no reorg could put a new order ahead of these. It returns the one that the guard must be told of. */
   async #follow(earlier: string[]): Promise<string | undefined> {
     for (;;) {
       const successes = await Promise.all(earlier.map((key) => this.#shared(key)));
-      // The script builds on a success that is gone, so its call must fail with that one.
-      const undone = successes.find((order) => order && !hasSucceeded(order));
-      if (undone) return undone.key;
       // One key's nonces keep their order.
       const swappable = successes.flatMap((order) => (order?.state === "included" && !this.#isOwn(order) ? order : []));
       const members = swappable.filter(({ carrier }) => carrier && !this.#signer);
@@ -110,15 +91,18 @@ export class Turns {
     return wait;
   }
 
-  /** Waits until an order has had its turn. Returns it if it succeeded or the script believes so, and otherwise the success that it followed. */
+  /** Waits until an order has had its turn. Returns it if it succeeded, and otherwise the success that it followed. */
   async #lastSuccess(key: string): Promise<Order | undefined> {
+    const order = await this.#hadTurn(key);
+    this.#orders.pass(key);
+    if (hasSucceeded(order)) return order;
+    return order.after ? this.#shared(order.after) : undefined;
+  }
+
+  async #hadTurn(key: string): Promise<Order> {
     for (; ; await pause(pollMs)) {
       const order = await this.#orders.wait(key, { state: "included" });
-      const succeeded = hasSucceeded(order);
-      if (!succeeded && !failedItsTurn(order)) continue;
-      this.#orders.pass(key);
-      if (succeeded || this.#told.believes(key)) return order;
-      return order.after ? this.#shared(order.after) : undefined;
+      if (hasSucceeded(order) || failedItsTurn(order)) return order;
     }
   }
 }

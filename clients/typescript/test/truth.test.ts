@@ -129,6 +129,23 @@ describe("a call that may be saved", { concurrency: true }, () => {
   });
 });
 
+test("a run that died as it saved a failure does not undo a later cancellation", async (t) => {
+  const paused = dev.chains[2] ?? assert.fail();
+  const [desk, client] = [await newDesk(paused), new Kestrel(dev)];
+  t.mock.method(client, "cancel", (key: string) => (key.includes("step-") ? lost() : kestrel.cancel(key)));
+  await assert.rejects(
+    desk.run(client, signer).step("a", () => {}),
+    { code: 4900 },
+  );
+  await kestrel.setChain(paused.chain_id, { mode: "draining" });
+  const step = desk.run(kestrel, signer).step("a", desk.buy("a"), { tries: 2 });
+  const ended = assert.rejects(step, { name: "StepFailedError", message: /cancelled/ });
+  const queued = async () => (await kestrel.list(`${desk.job}:`, { state: "queued" }).next()).value;
+  await kestrel.cancel((await until("its order", queued)).key);
+  await kestrel.setChain(paused.chain_id, { mode: "active" });
+  await ended;
+});
+
 test("a name is refused wherever a mistyped value stands in it", async () => {
   const provider = (await newDesk(chain)).run(kestrel, signer);
   for (const name of ["pay_undefined", "payundefined", "7null", "NaN_2"])
@@ -189,20 +206,26 @@ test("no seeded script of sound calls makes a fallback, or any call twice", { co
 
 describe("after a reorg has failed a call that the script saw succeed", () => {
   const market = 5n;
-  const dependent = (error: StepFailedError) => error.order.failure?.reason === "dependency_failed";
+  const undone = { name: "ProviderError", code: 4900, message: /a reorg has failed \S+step-buy/ };
+
+  /** Mines a block whenever a transaction waits, and no other, until a call has succeeded. */
+  async function mining(call: Promise<Order>): Promise<Order> {
+    const waits = async (address: Hex) => {
+      const count = (blockTag: "pending" | "latest") => rpcOf(chain).getTransactionCount({ address, blockTag });
+      return (await count("pending")) > (await count("latest"));
+    };
+    for (;;) {
+      const order = await Promise.race([call, sleep(100)]);
+      if (order) return order;
+      if ((await Promise.all(dev.addresses.map(waits))).includes(true)) await sim(chain, "sim_mine", 1);
+    }
+  }
 
   /** Mines a buy with a limit by hand. It returns the reorg that puts a rise of the price before that buy. */
-  async function bought(desk: Desk, buy: () => Promise<Order>): Promise<() => Promise<void>> {
+  async function bought(buy: () => Promise<Order>): Promise<() => Promise<void>> {
     await setPrice(chain, market, 100n);
     await sim(chain, "sim_setFaults", { halt: true });
-    let order: Order | undefined;
-    const buying = buy().then((mined) => {
-      order = mined;
-    });
-    const ofTheJob = async () => (await kestrel.list(`${desk.job}:`, { state: "included" }).next()).value;
-    while (!order && !(await ofTheJob())) await sim(chain, "sim_mine", 1).then(() => sleep(300));
-    await buying;
-    const { key, blockNumber } = order ?? assert.fail();
+    const { key, blockNumber } = await mining(buy());
     return async () => {
       const depth = Number((await rpcOf(chain).getBlockNumber({ cacheTime: 0 })) + 1n - (blockNumber ?? 0n));
       const data = encodeFunctionData({ abi, functionName: "setPrice", args: [market, 101n] });
@@ -216,13 +239,26 @@ describe("after a reorg has failed a call that the script saw succeed", () => {
     test(`no try of a later step runs, nor its fallback, until the script has heard of it: ${name}`, async () => {
       const desk = await newDesk(chain, market);
       const provider = desk.run(kestrel, from);
-      const reorg = await bought(desk, () => provider.step("buy", desk.buy("buy", 1n, 100n)));
+      const reorg = await bought(() => provider.step("buy", desk.buy("buy", 1n, 100n)));
       await reorg();
-      await assert.rejects(provider.step("sell", desk.buy("sell", -1n), { tries: 2 }), dependent);
-      await assert.rejects(provider.step("fallback", desk.buy("fallback", -1n)), dependent);
+      await assert.rejects(provider.step("sell", desk.buy("sell", -1n), { tries: 2 }), undone);
+      await assert.rejects(provider.step("fallback", desk.buy("fallback", -1n)), undone);
       await provider.step("buy", desk.buy("buy"), { tries: 2 });
-      await provider.step("sell", desk.buy("sell", -1n), { tries: 3 });
+      await provider.step("sell", desk.buy("sell", -1n));
       assert.deepEqual(await desk.trades(kestrel), ["buy", "sell"]);
+    });
+
+  for (const [name, from] of Object.entries({ signer, guard }))
+    test(`a newer success does not hide it: ${name}`, async () => {
+      const desk = await newDesk(chain, market);
+      const provider = desk.run(kestrel, from);
+      // Under the guard "buy" fails with the step before it, which is then made again. From a signer, a later step stands.
+      const [first, second] = name === "guard" ? ["open", "buy"] : ["buy", "other"];
+      const reorg = await bought(() => provider.step(`${first}`, desk.buy(`${first}`, 1n, 100n)));
+      await mining(provider.step(`${second}`, desk.buy(`${second}`)));
+      await reorg();
+      if (name === "guard") await provider.step("open", desk.buy("open"), { tries: 2 });
+      await assert.rejects(provider.step("sell", desk.buy("sell", -1n)), undone);
     });
 
   test("no later guarded send runs until the script has read the failure", async () => {
@@ -231,13 +267,13 @@ describe("after a reorg has failed a call that the script saw succeed", () => {
     let handle: Hex = "0x";
     const receipt = () =>
       until("a receipt", () => provider.request({ method: "eth_getTransactionReceipt", params: [handle] }));
-    const reorg = await bought(desk, async () => {
+    const reorg = await bought(async () => {
       handle = await desk.buy("buy", 1n, 100n)(provider);
       await receipt();
       return (await provider.order(handle)) ?? assert.fail();
     });
     await reorg();
-    for (const _ of ["first", "retry"]) await assert.rejects(desk.buy("sell", -1n)(provider), /dependency_failed/);
+    for (const _ of ["first", "retry"]) await assert.rejects(desk.buy("sell", -1n)(provider), /a reorg has failed/);
     await receipt();
     await desk.buy("other")(provider);
     assert.deepEqual(await desk.trades(kestrel), ["other"]);

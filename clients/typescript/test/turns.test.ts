@@ -2,11 +2,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Order } from "../src/index.ts";
-import { Told, Turns } from "../src/turns.ts";
+import { Turns } from "../src/turns.ts";
 
 /** Each read of the earlier order gets its next state. Returns those that were still to come when the later send went. */
 async function statesAfterTheTurn(...states: object[]): Promise<object[]> {
-  const turns = new Turns({ wait: async () => ({ key: "a", ...states.shift() }) as Order, pass() {} }, new Told());
+  const turns = new Turns({ wait: async () => ({ key: "a", ...states.shift() }) as Order, pass() {} });
   turns.next().taken("a");
   await turns.next().come();
   return states;
@@ -36,7 +36,7 @@ test("a guarded call follows each of several that overlapped", async () => {
     if (state === "confirmed") final.push(key);
     return { ...succeeded, key, state: final.includes(key) ? "confirmed" : state } as Order;
   };
-  const turns = new Turns({ wait, pass() {} }, new Told());
+  const turns = new Turns({ wait, pass() {} });
   const [a, b] = [turns.next(), turns.next()];
   a.taken("a");
   b.taken("b");

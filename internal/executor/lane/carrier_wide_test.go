@@ -2,6 +2,7 @@ package lane
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core/vm/runtime"
@@ -82,6 +83,39 @@ func TestAWideLimitKeepsNoOrderFromBeingSigned(t *testing.T) {
 		}
 		if len(r.signed) != 1 || r.signed[0].Manifest.Members[0].Gas >= wideGas {
 			t.Errorf("%s: %d are signed, and the verdicts are %+v", name, len(r.signed), r.verdicts)
+		}
+	}
+}
+
+// A carrier's gas is fixed once it is signed, so its limit bounds every bump.
+func TestAWideLimitTakesFromACarrierNeitherAMemberNorAPriceThatItMayNeed(t *testing.T) {
+	carry := func(baseFee, balance uint64, count int) *wire.Unsigned {
+		r := newGuardRig(t)
+		r.head.BaseFee = baseFee
+		r.state.Lane.Balance.SetUint64(balance)
+		r.tell()
+		r.run(time.Second)
+		specs := make([]*order.Spec, count)
+		for i := range specs {
+			specs[i] = r.spec(0, "tradeQuietly", int64(1000+i), 0, cellNeverSet, cellNeverSet, 0, 0)
+		}
+		if signed := r.carry(specs...); len(signed) != count {
+			t.Fatalf("at a base fee of %d, %d of %d are signed", baseFee, len(signed), count)
+		}
+		return &r.signed[0]
+	}
+	for name, c := range map[string]struct {
+		baseFee, balance uint64
+		count            int
+		wide             bool
+	}{
+		"cheap gas":                            {params.GWei, 10 * params.Ether, 1, true},
+		"nodes let it offer only one coin":     {230 * params.GWei, 10 * params.Ether, 1, false},
+		"its key could pay for only 20 times":  {params.GWei, params.Ether / 10, 1, false},
+		"its company would be too dear if all": {255 * params.GWei, 10 * params.Ether, 20, false},
+	} {
+		if gas := carry(c.baseFee, c.balance, c.count).Manifest.Members[0].Gas; gas >= wideGas != c.wide {
+			t.Errorf("%s: its limit is %d", name, gas)
 		}
 	}
 }

@@ -23,10 +23,9 @@ func (l *Lane) overhead(terms *check.Carriage, p *check.Passage) *order.Overhead
 
 // amplyPaid reports whether a member's max_fee would allow ampleRise times the price that it may meet, or else the chain's ceiling.
 func (l *Lane) amplyPaid(terms *check.Carriage, p *check.Passage) bool {
-	const ampleRise = 8
 	price, ceiling := max(l.view.PriceToMeet(), l.view.Prices.Foreseen), l.view.Ceilings.Call
 	allowed := l.overhead(terms, p).PriceWithin(&p.Spec.MaxFee, p.Result.Gas+l.view.MarkGas)
-	return !allowed.LtUint64(ceiling) || allowed.Uint64()/ampleRise >= price
+	return !allowed.LtUint64(ceiling) || allowed.Uint64()/check.AmpleRise >= price
 }
 
 // pricedOut returns why a member that has passed cannot be signed at the market's price, or nil.

@@ -174,6 +174,11 @@ func (v *View) First(item *wire.Item, gas, funds uint64) (order.Fees, *Delay) {
 	return fees, nil
 }
 
+// Reach returns the highest price that a call with so much gas could be bumped to, with so many wei for it.
+func (v *View) Reach(spec *order.Spec, gas, funds uint64) uint64 {
+	return min(v.Ceilings.Call, v.ownLimit(spec, gas), funds/v.withMark(gas))
+}
+
 // FirstNoop prices a no-op that opens a slot, or reports that the ceiling or the funds do not allow one.
 func (v *View) FirstNoop(funds uint64) (order.Fees, bool) {
 	limit := v.NoopLimit(v.NoopGas, 0)

@@ -130,6 +130,7 @@ func TestAnUnfiredStopIsACauseOnlyAfter25sAndIfNoBlockCouldTakeIt(t *testing.T) 
 			"a pool holds it, and it is outbid":        {noopIn: 104, excused: true},
 			"it is outbid and given up early":          {noopIn: 90},
 			"it is outbid and could have been bumped":  {noopIn: 104, dipIn: 20},
+			"so, and a block with room skipped it":     {noopIn: 104, dipIn: 20, cheapIn: 82},
 			"only its no-op displaces it":              {noopIn: 104, droppedIn: 105, excused: true},
 			"the pool has dropped it":                  {noopIn: 104, droppedIn: 100, excused: true},
 			"it is dropped and given up early":         {noopIn: 90, droppedIn: 4},
@@ -168,6 +169,20 @@ func TestAnUnfiredStopIsACauseOnlyAfter25sAndIfNoBlockCouldTakeIt(t *testing.T) 
 			}
 		}
 	})
+}
+
+func TestALongMaxCheckAgeExcusesNoStopWhoseTriggerHeld(t *testing.T) {
+	w := &world{change: full(150, 105), crashIn: 200, wickIn: 2, wickFor: 100 * time.Millisecond, dipIn: 4, dipFor: 150}
+	o := w.accept("k", 1, unguarded, func(q *client.Request) { q.Trigger = new(priceIs(client.Lt, 2000)) })
+	w.sign(o, original, 2)
+	o.final.Attempts[0].CheckedBlockHash = orphanHash
+	w.sign(o, noop, 104)
+	o.mine(105, client.Failed, "delayed")
+	record := w.record(t)
+	record.run.Setup.MaxCheckAge = 30 * time.Second
+	if report := must.Get(Check(record)); report.ByRule[falseReason.name] == 0 {
+		t.Error(report)
+	}
 }
 
 func TestAFailingCallWaitsUnsentOnlyForItsTag(t *testing.T) {

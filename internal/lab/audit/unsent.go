@@ -12,6 +12,9 @@ import (
 // sendsWithin is how long a lane may take to check and send a call whose check has come to pass again.
 const sendsWithin = 2 * time.Second
 
+// unseenFor is how long before a no-op a block may come, and be missed by its last check.
+const unseenFor = 500 * time.Millisecond
+
 // failsFor is how long the check of a call that is not sent must have failed when it is given up.
 const failsFor = 5 * time.Second
 
@@ -42,18 +45,20 @@ func (s *story) unheldSince(until int64) int64 {
 	return max(since, left)
 }
 
-// outbidSince returns since when no block would have taken a call at any price that it was sent with, or never if one after a time would have.
+// outbidSince returns when a block first left a call out for its price, if all those of a span did too, and otherwise never. It needed a bump from then on.
 func (s *story) outbidSince(from, until int64) int64 {
-	f, since := s.chain, s.last.Attempts[0].SignedAt
-	for _, seen := range f.lanes[s.last.Signer].sent[s.last.Nonce] {
-		if seen.noop {
-			continue
-		}
-		since = max(since, seen.arrived)
-		for at := f.headAt(seen.arrived) + 1; at <= f.headAt(until); at++ {
-			if b := &f.blocks[at]; seen.outbids(b) {
-				since = max(since, b.outdated)
-			}
+	f, since := s.chain, int64(never)
+	calls := slices.DeleteFunc(slices.Clone(f.lanes[s.last.Signer].sent[s.last.Nonce]), func(seen sighting) bool { return seen.noop })
+	if len(calls) == 0 {
+		return never
+	}
+	newest := slices.MaxFunc(calls, func(a, b sighting) int { return cmp.Compare(a.arrived, b.arrived) })
+	for at := f.headAt(newest.arrived) + 1; at <= f.headAt(until); at++ {
+		b := &f.blocks[at]
+		if !slices.ContainsFunc(calls, func(seen sighting) bool { return seen.outbids(b) }) {
+			since = min(since, b.made)
+		} else if b.outdated > from {
+			return never
 		}
 	}
 	if since > from {
@@ -77,7 +82,7 @@ func (j *judge) stayedUnfired(s *story, gaveUp int64) bool {
 		return false
 	}
 	failedUntil := s.chain.blocks[removed].made
-	for at := removed; at <= s.chain.headAt(gaveUp-int64(j.Setup.MaxCheckAge)); at++ { // Its last check need not have seen a newer block.
+	for at := removed; at <= s.chain.headAt(gaveUp-int64(min(j.Setup.MaxCheckAge, unseenFor))); at++ { // Its last check need not have seen a newer block.
 		switch outdated := s.chain.blocks[at].outdated; {
 		case s.passes(at) == isFalse:
 			failedUntil = outdated
