@@ -48,6 +48,7 @@ These are the states with a wrong answer, of 792, on go-ethereum's EVM. The surv
 | Widening on every chain | **It broke [bug 505's](bug-505-only-small-transactions-are-mined.md) test.** On a chain that takes only 3,000,000 gas, even the smallest half was too large. |
 | Narrowing once blocks have ignored a carrier twice | Too late: the first halves were already signed wide. It now starts at the first block. |
 | Narrowing, and still widening a lone member everywhere | A lone carrier has no halves, so it blocked its lane for 25 s, and slices expired. A lone member is now widened only on a chain with a preset. |
+| Widening up to half of a small block | 20 of 250 seeds of `TestGuardedMarkets` failed, against 3 at 70a418de, two with a gap of 60 s. That is [bug 340](bug-340-carriers-without-room.md), made likelier. Blocks must now hold 30,000,000. The simulation's full chains are all smaller, so they no longer try wide limits. |
 | Widening wherever the key could pay at today's price | **An independent tester, a model, broke it.** A carrier's gas is fixed, so its highest price fell 2.6 times. Orders that 70a418de traded failed as `fee_limit` in a spike of 12 times, and at 320 gwei under the nodes' cap of one coin. At 255 gwei a carrier held 8 members for 142. The carrier is now built as before, and widened only if it keeps every member, and either its highest price or 64 times the market's. |
 
 The leader's width is a `halving.Limit` beside the two that size a company. It is safe to forget: a new leader learns it from the next ignored carrier.

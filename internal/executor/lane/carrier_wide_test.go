@@ -69,7 +69,11 @@ func TestAWideLimitKeepsNoOrderFromBeingSigned(t *testing.T) {
 		"its max_fee":      func(_ *guardRig, s *order.Spec, _ *wire.Work) { payingAtMost(cost / 4)(s) },
 		"its chain":        func(_ *guardRig, _ *order.Spec, w *wire.Work) { w.Widest = wideGas },
 		"an unknown chain": func(r *guardRig, _ *order.Spec, _ *wire.Work) { r.cfg.Profile.TakesLarge = false },
-		"max_gas":          func(r *guardRig, _ *order.Spec, _ *wire.Work) { r.cfg.Policy.MaxGas = wideGas },
+		"small blocks": func(r *guardRig, _ *order.Spec, _ *wire.Work) {
+			r.head.GasLimit = 20_000_000
+			r.run(time.Second)
+		},
+		"max_gas": func(r *guardRig, _ *order.Spec, _ *wire.Work) { r.cfg.Policy.MaxGas = wideGas },
 		"its key's balance": func(r *guardRig, _ *order.Spec, _ *wire.Work) {
 			r.state.Lane.Balance.SetUint64(r.view.Reserve() + cost/8)
 			r.tell()
