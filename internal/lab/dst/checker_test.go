@@ -98,6 +98,8 @@ type record struct {
 	// ruledAt is the number of the block of the last ruling against it.
 	ruledAt uint64
 	rulings []order.Failure
+	// stoppedAt is the time of the entry that last gave it a failure. An open try may end it under another leader, whose time is earlier.
+	stoppedAt order.Time
 	// firstSent is when a client first sent it.
 	firstSent time.Duration
 	// triesWhenSent is how many tries had ended when each of sent first went out.

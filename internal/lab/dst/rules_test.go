@@ -166,6 +166,7 @@ func (k *checker) auditChange(o *order.Order, now order.Time) {
 	if old.State == order.Waiting && o.State == order.Queued && o.Spec.Trigger != nil {
 		k.w.counts["triggers fired"]++
 	}
+	r.noteStop(old, now)
 	if old.Ended() {
 		k.auditEndStands(o, old)
 		k.auditStandsStill(r, old)
@@ -318,6 +319,12 @@ func (k *checker) auditTurnAmongPlain(r *record, checked *block) {
 	}
 }
 
+func (r *record) noteStop(old *order.Order, now order.Time) {
+	if old.Failure == nil && r.order().Failure != nil {
+		r.stoppedAt = now
+	}
+}
+
 func (k *checker) auditEnd(r *record, now order.Time) {
 	o := r.order()
 	if o.State == order.Confirmed {
@@ -376,7 +383,7 @@ func (k *checker) justified(r *record, now order.Time) bool {
 		return k.first(r).cancelling
 	case order.Expired:
 		// A slot's no-op may have been decided under another leader, whose time was later.
-		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1) && (now > o.Deadline || o.HasSlot())
+		return o.Deadline != 0 && k.w.maybePast(o.Deadline+1) && (max(now, r.stoppedAt) > o.Deadline || o.HasSlot())
 	case order.Superseded:
 		return (r.isSuccessor() || len(o.Tries) > 0) && k.w.chain(o.Spec.ChainID).finalReorged() || k.wonInLostHistory(o.Spec) || k.wonByHand(o.Spec) || k.setIsWon(o.Spec)
 	case order.DependencyFailed:

@@ -276,6 +276,9 @@ func (k *checker) auditEffects() {
 		if isLostRun := order.IsRunKey(r.key) && r.order() == nil; isLostRun { // No client submits it again. auditTrades counts its effect.
 			continue
 		}
+		if r.isTopUp() && r.order() == nil && k.w.leaderLacksTreasury(r.sent[0].ChainID) { // Only a leader that has one looks up lost top-ups.
+			continue
+		}
 		r.auditOutcome(line[len(line)-1].order(), effects)
 		if len(effects) == 1 && effects[0].OCO != "" {
 			set := setOf(effects[0])
@@ -283,6 +286,10 @@ func (k *checker) auditEffects() {
 			winners[set] = r.key
 		}
 	}
+}
+
+func (w *world) leaderLacksTreasury(chainID uint64) bool {
+	return w.files.oddHost == w.leader().host && w.files.odd.Chain(chainID) == nil
 }
 
 // endUndone reports whether an order ended in a final block that was then replaced. Only such an end
