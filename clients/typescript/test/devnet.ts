@@ -6,7 +6,7 @@ import { existsSync } from "node:fs";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { after } from "node:test";
+import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -50,6 +50,15 @@ export async function until<T>(what: string, check: () => T | Promise<T>): Promi
     if (result) return result;
   }
   assert.fail(`timed out waiting for ${what}`);
+}
+
+/** A test that is expected to fail in one way, until its bug is fixed. */
+export function openBug(bug: number, title: string, failure: RegExp, body: () => Promise<void>): void {
+  test(`open bug ${bug}: ${title}`, async (t) => {
+    if (process.env.KNOWN_BUGS === "fail") return body();
+    await assert.rejects(body, failure, "If it is fixed, make this a plain test, and update docs/known-issues.md.");
+    t.skip("it failed as expected");
+  });
 }
 
 /** A stock viem client. */

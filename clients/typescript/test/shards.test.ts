@@ -3,10 +3,33 @@ import { test } from "node:test";
 import { createWalletClient, custom, type Hex, publicActions, zeroAddress } from "viem";
 import { Kestrel, KestrelProvider } from "../src/index.ts";
 import { tagIn } from "../src/shards.ts";
-import { buy, run, sim, startDevnet, until } from "./devnet.ts";
+import { buy, openBug, run, sim, startDevnet, until } from "./devnet.ts";
 
 const dev = await startDevnet("--shards", "2");
 const [chain] = dev.chains;
+
+/** Returns a client with a new token, which may use keys that begin with the job's name. */
+async function withToken(name: string, job: string, ...limits: string[]): Promise<Kestrel> {
+  const flags = ["--config", dev.config, "--scope", "submit", ...limits];
+  const [token = ""] = /kst_\w+/.exec((await run(dev.binary, ["token", "add", name, ...flags])).stdout) ?? [];
+  const connect = (url: string) => new Kestrel({ api: [url], token });
+  for (const url of dev.api)
+    await until("the token", () =>
+      connect(url)
+        .cancel(`${job}unused`)
+        .catch(() => false),
+    );
+  return connect(dev.api[0]);
+}
+
+openBug(888, "a token for one signer sends through the provider", /must name one of the signers/, async () => {
+  const [signer] = dev.addresses;
+  const { chainId, to, data } = buy("confined", chain);
+  const job = "one-signer";
+  const scripts = await withToken("scripts", job, "--signer", signer);
+  const provider = new KestrelProvider(scripts, { chainId, rpc: chain.rpc[0], job, signer });
+  await provider.request({ method: "eth_sendTransaction", params: [{ to, data }] });
+});
 
 test("the provider sends from a signer of any shard", async () => {
   const kestrel = new Kestrel(dev);
@@ -25,16 +48,8 @@ test("a confined token's wait for a call whose nonce was taken ends once the lan
   const [signer] = dev.addresses;
   const { chainId, to, data } = buy("taken", chain);
   const job = tagIn((await admin.lane(chainId, signer)).shard, 2);
-  const flags = ["--config", dev.config, "--scope", "submit", "--prefix", job];
-  const [token = ""] = /kst_\w+/.exec((await run(dev.binary, ["token", "add", "desk", ...flags])).stdout) ?? [];
-  const connect = (url: string) => new Kestrel({ api: [url], token });
-  for (const url of dev.api)
-    await until("the token", () =>
-      connect(url)
-        .cancel(`${job}unused`)
-        .catch(() => false),
-    );
-  const provider = new KestrelProvider(connect(dev.api[0]), { chainId, rpc: chain.rpc[0], job, signer });
+  const desk = await withToken("desk", job, "--prefix", job);
+  const provider = new KestrelProvider(desk, { chainId, rpc: chain.rpc[0], job, signer });
 
   await sim(chain, "sim_setFaults", { halt_inclusion: true });
   const handle = (await provider.request({ method: "eth_sendTransaction", params: [{ to, data }] })) as Hex;

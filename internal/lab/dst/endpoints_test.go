@@ -25,6 +25,8 @@ type rpcClient struct {
 	changed func(flipped bool)
 	// hidden is a node whose heads this client misses.
 	hidden *node
+	// lost is a node to which this client's link drops every packet.
+	lost *node
 	// skew is the error of the clock by which it dates blocks.
 	skew time.Duration
 
@@ -111,7 +113,7 @@ func (n *node) header() endpoint.Header {
 // push tells the client of a node's new head.
 func (r *rpcClient) push(n *node, place int) {
 	header := n.header()
-	if n == r.hidden || n.hangs || n.lie == silence || !r.reaches(r.chain.host) {
+	if n == r.hidden || n == r.lost || n.hangs || n.lie == silence || !r.reaches(r.chain.host) {
 		return
 	}
 	// Pushes share a connection, so they keep their order.
@@ -350,7 +352,7 @@ func (r *rpcClient) call(n *node, timeout time.Duration, hangs float64, serve fu
 	case !r.reaches(r.chain.host) || n.lie == silence:
 		r.after(pick(w, there, timeout), func() { reply(false) })
 		return
-	case n.hangs:
+	case n.hangs || n == r.lost:
 		there, back = time.Hour, timeout
 	case w.chance(hangs):
 		w.counts["calls hung"]++

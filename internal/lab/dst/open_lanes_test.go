@@ -1,0 +1,69 @@
+package dst
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+func TestOpenBug898AChangeOfDelegationFailsNoOrder(t *testing.T) {
+	knownbug.Expect(t, 898, `it fails as nonce_taken`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = calls
+		spec := w.send(c)
+		c.delegating[0], c.meddled = true, true
+		w.await("the halt", func() bool { return w.lane().Halt != "" })
+		w.settle()
+		if o := w.order(spec); o.State == order.Failed {
+			require(false, "it fails as %s", o.Failure.Reason)
+		}
+	})
+}
+
+func TestOpenBug994AFollowerThatLosesOneOfTwoEndpointsIsSoonReplaced(t *testing.T) {
+	knownbug.Expect(t, 994, `the stop is not signed within 5 s`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.addNode()
+		w.restartExecutors()
+		stop := w.newOrder(c, 0)
+		stop.Trigger = priceIs(order.Lt, 0)
+		w.submit(stop)
+		w.run(10 * time.Second)
+		for _, r := range c.clients {
+			if r.host == w.follower(c) {
+				r.lost = c.nodes[0]
+			}
+		}
+		c.price = -1
+		require(w.until(5*time.Second, func() bool { return w.order(stop).HasSlot() }), "the stop is not signed within 5 s")
+	})
+}
+
+func TestOpenBug995ASkippedStopGoesOnWhileTheTimeIsDisputed(t *testing.T) {
+	knownbug.Expect(t, 995, `it still rests`)
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.stores[1].skew, w.stores[2].skew = 2*time.Hour, -2*time.Hour
+		w.await("a warning", func() bool { return w.warned(wire.ClocksDisagree, "") })
+		stop := w.newOrder(c, 0)
+		stop.Trigger = priceIs(order.Lt, 0)
+		w.submit(stop)
+		w.awaitState(order.Waiting, stop)
+		for range 4 {
+			require(w.wick(c, stop), "it still rests")
+		}
+	}, guarded)
+}
+
+// A change to the code may make these seeds draw other runs. The journal names the commit at which each failed.
+func TestOpenBug899MarketsAndStormsBehindRelaysPass(t *testing.T) {
+	knownbug.Rare(t, 899)
+	defer func(seed, count uint64) { *firstSeed, *seedCount = seed, count }(*firstSeed, *seedCount)
+	*firstSeed, *seedCount = 1, 5000
+	t.Run("plain", TestMarkets)
+	t.Run("guarded", TestGuardedMarkets)
+	*firstSeed, *seedCount = 800200, 2000
+	t.Run("private", TestPrivateSeeds)
+}
