@@ -36,7 +36,7 @@ So the guide now cancels by the other keeper's records alone, and adds the rest 
 - Nothing is checked while a chain is paused or has no working lane. A pass says nothing of fees, funds or the policy.
 - A failing order is checked every 2 s at best, so the report can miss a shorter pass. The lift does not go by it.
 - While any suspension stays on a chain, a later `--cancel` also takes the unsigned orders that were due under one which was released.
-- An order that was signed before the suspension finishes. If that try is still open at the lift, and then comes to nothing, it may have another.
+- An order that was signed before the suspension is in no count. `--cancel` lets its call be mined, and [allows it no other try](bug-962-signed-anew-after-a-lift.md).
 - Orders are checked alone, so the rehearsal shows both members of an `oco` set as passing, and nothing that waits `after` another.
 - `suspend list` visits every unsigned order.
 - A restore brings back the backup's suspensions. The recovery leaves the chain paused.

@@ -126,8 +126,13 @@ func (s *Suspension) HasStopped(o *Order, now Time) bool {
 	return dueIn != 0 && (s.LiftedIn == 0 || dueIn <= s.LiftedIn)
 }
 
-// Cancels reports whether a lift that cancels takes an order. It spares a watch's run, whose resolver knows whether another keeper has made that trade.
+// Cancels reports whether a lift that cancels takes an unsigned order.
 func (s *Suspension) Cancels(o *Order, now Time) bool {
-	isRun := IsRunKey(o.Spec.Key) && HasWatchTag(o.Spec.Key) // Any client may start a key as a run's does.
-	return !o.Ended() && s.HasStopped(o, now) && !isRun
+	return !o.Ended() && s.HasStopped(o, now) && s.MayCancel(o.Spec)
+}
+
+// MayCancel is Covers, but spares a watch's run, whose resolver knows whether another keeper has made that trade.
+func (s *Suspension) MayCancel(spec *Spec) bool {
+	isRun := IsRunKey(spec.Key) && HasWatchTag(spec.Key) // Any client may start a key as a run's does.
+	return s.Covers(spec) && !isRun
 }

@@ -12,14 +12,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// After a lift that cancels, no order trades that it covers and that had been due while suspended. It cancels no other.
+// After a lift that cancels, no order gets a try that it covers and that had been due or signed while suspended. It cancels no other.
 
 // lifts is what the checker knows of that, from the log and the orders' states alone.
 type lifts struct {
 	// made are the lifts that have been granted, and standing the suspensions as of the last entry, with those that still cancel.
 	made     []wire.Lift
 	standing []*order.Suspension
-	// stopped have been queued or blocked, and suspended ever since. touched have been that, or held, under some suspension since their chain last had none.
+	// stopped have been queued, blocked or signed, and suspended ever since. touched have been that, or held, under some suspension since their chain last had none.
 	stopped, touched map[*record]bool
 	// doomed are the stopped ones that a lift has covered, with the entry that set its suspension. forfeit are the touched ones.
 	doomed  map[*record]uint64
@@ -33,6 +33,11 @@ func (l lifts) clone() lifts {
 
 func anyCovers(suspensions []*order.Suspension, o *order.Order) bool {
 	return slices.ContainsFunc(suspensions, func(s *order.Suspension) bool { return scopeOf(s).covers(o) })
+}
+
+// isStopped takes a suspended order.
+func isStopped(o *order.Order) bool {
+	return o.State == order.Queued || o.Blocked() || o.HasSlot() && !o.Ended() && !o.IsCarrier() && !o.FillsFence()
 }
 
 // noteLift takes a lift that was granted, before its entry's changes.
@@ -83,7 +88,7 @@ func (k *checker) auditLifts(state *ledger.Ledger, changes []ledger.Change, earl
 		k.requireCancelled(now)
 	}
 	for _, r := range changed {
-		if o := r.order(); o != nil && (o.State == order.Queued || o.Blocked()) && anyCovers(now, o) && !r.isTopUp() {
+		if o := r.order(); o != nil && isStopped(o) && anyCovers(now, o) && !r.isTopUp() {
 			l.stopped[r], l.touched[r] = true, true
 		} else if o != nil {
 			l.look(r, o, either)
@@ -95,10 +100,10 @@ func (k *checker) auditLifts(state *ledger.Ledger, changes []ledger.Change, earl
 // look takes a version of an order, and the suspensions that may have been in force with it.
 func (l *lifts) look(r *record, o *order.Order, suspensions []*order.Suspension) {
 	covered := anyCovers(suspensions, o)
-	if covered && (o.State == order.Queued || o.Blocked() || o.Hold != 0 && o.Spec.Trigger == nil) {
+	if covered && (o.State == order.Queued || o.Blocked() || o.Hold != 0 && o.Spec.Trigger == nil || o.HasSlot() && !o.Ended()) {
 		l.touched[r] = true
 	}
-	if o.HasSlot() || o.Ended() || !covered {
+	if o.Ended() || !covered {
 		delete(l.stopped, r)
 	}
 }
@@ -225,6 +230,20 @@ func TestARehearsalGoesOnAfterATriggerHasRevertedAndItsLaneHasMoved(t *testing.T
 		w.movePrice(c, 1)
 		w.await("its pass", func() bool { return w.stopped().Passed == 1 })
 		w.cancelAll()
+	})
+}
+
+// Bug 962.
+func TestAnOrderWhoseTryComesToNothingAfterALiftGetsNoOther(t *testing.T) {
+	t.Parallel()
+	onEitherRoute(t, "route", func(w *world, c *modelChain) {
+		c.shunned = calls
+		spec := w.send(c)
+		w.suspend(order.Suspension{Name: "all", ChainID: c.ID})
+		w.cancelAll()
+		w.await("its no-op", func() bool { return c.head.nonces[keyOf(w.lanes[0].Signer)] > 0 })
+		c.shunned = nil
+		w.fails(order.Cancelled, spec)
 	})
 }
 

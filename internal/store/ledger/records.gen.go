@@ -1977,6 +1977,107 @@ func (z *laneStart) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *lastTries) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	if z.Lifted == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Lifted.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifted")
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Next)))
+	for za0001 := range z.Next {
+		o, err = z.Next[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Next", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *lastTries) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Lifted = nil
+		} else {
+			if z.Lifted == nil {
+				z.Lifted = new(order.Suspension)
+			}
+			bts, err = z.Lifted.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lifted")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if cap(z.Next) >= int(zb0002) {
+			z.Next = (z.Next)[:zb0002]
+		} else {
+			z.Next = make([]order.Slot, zb0002)
+		}
+		for za0001 := range z.Next {
+			bts, err = z.Next[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Next", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *lastTries) Msgsize() (s int) {
+	s = 1
+	if z.Lifted == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Lifted.Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0001 := range z.Next {
+		s += z.Next[za0001].Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *lostCall) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -2058,8 +2159,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 22
-	o = append(o, 0xdc, 0x0, 0x16)
+	// array header, size 23
+	o = append(o, 0xdc, 0x0, 0x17)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -2160,6 +2261,14 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Lifts[za0007].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Lifts", za0007)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.LastTries)))
+	for za0008 := range z.LastTries {
+		o, err = z.LastTries[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "LastTries", za0008)
 			return
 		}
 	}
@@ -2486,6 +2595,27 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0010 uint32
+		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastTries")
+			return
+		}
+		if cap(z.LastTries) >= int(zb0010) {
+			z.LastTries = (z.LastTries)[:zb0010]
+		} else {
+			z.LastTries = make([]lastTries, zb0010)
+		}
+		for za0008 := range z.LastTries {
+			bts, err = z.LastTries[za0008].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastTries", za0008)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2527,6 +2657,10 @@ func (z *meta) Msgsize() (s int) {
 	s += msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0007 := range z.Lifts {
 		s += z.Lifts[za0007].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0008 := range z.LastTries {
+		s += z.LastTries[za0008].Msgsize()
 	}
 	return
 }

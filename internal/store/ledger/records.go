@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
-//msgp:vartuple ShrunkDay lostCall meta laneRecord laneStart block group chainRecord Coverage Outside doubt alarm move halts causeRecord
+//msgp:vartuple lastTries ShrunkDay lostCall meta laneRecord laneStart block group chainRecord Coverage Outside doubt alarm move halts causeRecord
 
 type (
 	packedAddress [20]byte
@@ -60,6 +60,14 @@ type meta struct {
 	LiftedIn uint64
 	// Lifts are the last that were made, from version 9, so that a repeat is told from a request that another has overtaken.
 	Lifts []wire.Lift
+	// LastTries has those of the lifts that cancelled, from version 9, until their lanes are long past them.
+	LastTries []lastTries
+}
+
+// lastTries are the slots before Next. An order that is in one of them, and that the lifted suspension covers, gets no further try.
+type lastTries struct {
+	Lifted *order.Suspension
+	Next   []order.Slot
 }
 
 // ShrunkDay counts the orders, or the carriers, that ended on one day and are shrunk.

@@ -123,6 +123,7 @@ func (l *Ledger) lift(lift *wire.Lift) error {
 		s.LiftedBy, s.Next, s.Last = cmp.Or(l.by, "an operator"), 1, l.meta.LastOrder
 		if marks {
 			s.LiftedIn = l.meta.Applied
+			l.noteLastTries(&s)
 		}
 		l.putSuspension(at, &s)
 	default:
@@ -158,8 +159,40 @@ func (l *Ledger) cancelIfStopped(s *order.Suspension, o *order.Order) {
 	case l.version < order.MarksDueFrom && cancels8(s, o):
 		l.cancelFor(o.Spec.Key, &order.Failure{Reason: order.Cancelled, Detail: "it would have gone during the suspension " + s.Name})
 	case l.version >= order.MarksDueFrom && s.Cancels(o, l.now):
-		l.cancelFor(o.Spec.Key, &order.Failure{Reason: order.Cancelled, Detail: "it was due during the suspension " + s.Name})
+		l.cancelFor(o.Spec.Key, dueDuring(s))
 	}
+}
+
+func dueDuring(s *order.Suspension) *order.Failure {
+	return &order.Failure{Reason: order.Cancelled, Detail: "it was due during the suspension " + s.Name}
+}
+
+// noteLastTries is a lift's part for the orders that are signed. Those in blocks are not in memory, so each is judged once its try has come to nothing.
+func (l *Ledger) noteLastTries(s *order.Suspension) {
+	unforgotten := func(next order.Slot) bool {
+		_, ln := l.lane(next.Lane)
+		return ln != nil && ln.Base < next.Nonce
+	}
+	last := lastTries{Lifted: s}
+	if c := l.chains[s.ChainID]; c != nil {
+		for _, ln := range c.lanes {
+			last.Next = append(last.Next, order.Slot{Lane: ln.ID, Nonce: ln.Next})
+		}
+	}
+	l.meta.LastTries = append(slices.DeleteFunc(slices.Clone(l.meta.LastTries), func(earlier lastTries) bool {
+		return earlier.Lifted.CoversAs(s) || !slices.ContainsFunc(earlier.Next, unforgotten)
+	}), last)
+}
+
+// liftAfter returns the suspension whose lift has made a slot an order's last, or nil.
+func (l *Ledger) liftAfter(o *order.Order, slot order.Slot) *order.Suspension {
+	for _, last := range l.meta.LastTries {
+		signedBefore := slices.ContainsFunc(last.Next, func(next order.Slot) bool { return next.Lane == slot.Lane && slot.Nonce < next.Nonce })
+		if signedBefore && isClients(o) && last.Lifted.MayCancel(o.Spec) {
+			return last.Lifted
+		}
+	}
+	return nil
 }
 
 // cancels8 is Suspension.Cancels for an entry of version 8, which spared an order that had only failed.
@@ -188,8 +221,10 @@ func (l *Ledger) markDue(old, fresh *order.Order) {
 		return
 	}
 	var dueIn uint64
-	if old != nil && old.State <= order.Queued {
-		if s := l.SuspensionOf(old.Spec); s != nil {
+	if old != nil {
+		if s := l.SuspensionOf(old.Spec); s != nil && old.HasSlot() { // Its try has come to nothing.
+			dueIn = s.Since
+		} else if s != nil {
 			dueIn = s.DueIn(old, l.now)
 		}
 	}
