@@ -8,4 +8,7 @@
 
 **Fix.** The order keeps a mark of having been due. A held order that needs no trigger counts once its time has come, since it may have been due in the lost history. See [the design](a-lift-rests-on-no-check.md).
 
-**Tests.** `TestALiftAfterARestoreCancelsWhatWasDue`, `TestALiftDuringARecoveryCancelsWhatWasReplayed`, `TestALiftThatARecoveryInterruptsCancelsAllTheSame`.
+At first a lift was also granted during a recovery. An independent tester, a model, showed that it then spared the lost orders that had yet to be replayed, and a replayed one that was `after` a confirmed order.
+It is now refused until the recovery has ended, which costs nothing, since the chains are halted until then.
+
+**Tests.** `TestALiftAfterARestoreCancelsWhatWasDue`, `TestALiftThatCancelsWaitsForTheEndOfARecovery`, `TestALiftThatARecoveryInterruptsCancelsAllTheSame`.

@@ -117,16 +117,16 @@ func TestALiftAfterARestoreCancelsWhatWasDue(t *testing.T) {
 	})
 }
 
-func TestALiftDuringARecoveryCancelsWhatWasReplayed(t *testing.T) {
+func TestALiftThatCancelsWaitsForTheEndOfARecovery(t *testing.T) {
 	run(t, func(r *rig) {
 		lift := r.suspend(order.Suspension{Name: "all"})
 		r.submit(spec("kept"), wire.Saved)
 		r.restore()
+		r.liftAndCancel(lift, "recovering")
 		r.submit(spec("lost"), wire.Recovering)
-		r.liftAndCancel(lift, "")
 		r.submit(spec("kept", revisedOnce), wire.Recovering)
 		r.fenceAndResume()
-		r.submit(spec("kept", revisedOnce), wire.AlreadySaved)
+		r.liftAndCancel(lift, "")
 		r.expect("kept", order.Failed, order.Cancelled)
 		r.expect("lost", order.Failed, order.Cancelled)
 	})

@@ -25,6 +25,7 @@ var (
 	errWasReleased        = errors.New("another request has lifted that suspension meanwhile and released its orders, so this one cancelled nothing")
 	errWasCancelled       = errors.New("another request has lifted that suspension meanwhile and cancelled its orders, so this one released nothing")
 	errLongLifted         = errors.New("that suspension has gone, so this request cancelled nothing, and whether an earlier one did is not known")
+	errLiftInRecovery     = errors.New("the shard is recovering, and may lack orders that were due: lift it once the recovery has ended and the clients have replayed theirs")
 	errManySuspensions    = errors.New("the shard has as many suspensions as it may")
 	// ErrLiftedSince is for a request whose position is not the shard's.
 	ErrLiftedSince = errors.New("a suspension has been lifted since the position of this request")
@@ -119,6 +120,8 @@ func (l *Ledger) lift(lift *wire.Lift) error {
 	case s.LiftedBy != "" && !lift.Cancel:
 		return errBeingCancelled
 	case s.LiftedBy != "":
+	case lift.Cancel && marks && l.Recovering():
+		return errLiftInRecovery
 	case lift.Cancel:
 		s.LiftedBy, s.Next, s.Last = cmp.Or(l.by, "an operator"), 1, l.meta.LastOrder
 		if marks {
