@@ -2,9 +2,7 @@ package dst
 
 import (
 	"fmt"
-	"maps"
 	"reflect"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -63,41 +61,41 @@ func (w *world) compareLeaders() {
 	require(false, "for the leader %sand for a new one %s", first, second)
 }
 
-// heldOrders finds the orders that a value refers to from its maps, lists and trees, and returns how many it has by each way.
+// heldOrders finds the orders that a value refers to, and counts them by the fields through which it first reached them.
 type heldOrders struct {
 	seen  map[[2]any]bool
 	byWay map[string]int
 }
 
-func (h heldOrders) search(v reflect.Value, way string, listed bool) {
+func (h heldOrders) search(v reflect.Value, way string) {
 	switch v.Kind() {
 	case reflect.Pointer:
 		at := [2]any{v.Pointer(), v.Type()}
 		if v.IsNil() || h.seen[at] || v.Type() == reflect.TypeFor[*ledger.Ledger]() || v.Type().Elem().PkgPath() == reflect.TypeFor[world]().PkgPath() {
 			return
 		}
-		if h.seen[at] = true; v.Type() == reflect.TypeFor[*order.Spec]() && listed {
+		if h.seen[at] = true; v.Type() == reflect.TypeFor[*order.Spec]() {
 			h.byWay[way]++
 		}
-		h.search(v.Elem(), way, listed)
+		h.search(v.Elem(), way)
 	case reflect.Interface:
-		h.search(v.Elem(), way, listed)
+		h.search(v.Elem(), way)
 	case reflect.Struct:
 		for i := range v.NumField() {
 			if name := "." + v.Type().Field(i).Name; strings.Contains(way, name) {
-				h.search(v.Field(i), way, listed)
+				h.search(v.Field(i), way)
 			} else {
-				h.search(v.Field(i), way+name, listed)
+				h.search(v.Field(i), way+name)
 			}
 		}
 	case reflect.Slice, reflect.Array:
 		for i := range v.Len() {
-			h.search(v.Index(i), way, listed || v.Kind() == reflect.Slice)
+			h.search(v.Index(i), way)
 		}
 	case reflect.Map:
 		for key, value := range v.Seq2() {
-			h.search(key, way, true)
-			h.search(value, way, true)
+			h.search(key, way)
+			h.search(value, way)
 		}
 	default:
 	}
@@ -106,8 +104,8 @@ func (h heldOrders) search(v reflect.Value, way string, listed bool) {
 const (
 	// forgetsWithin is how long a leader may remember an order that has ended.
 	forgetsWithin = 15 * time.Second
-	// mostRemembered is how many it may hold for good in one way, such as the last of each priority on each chain.
-	mostRemembered = 6
+	// mostRemembered is how many it may hold for good on each chain, such as the first that an outage has silenced.
+	mostRemembered = 4
 	// idleEntries is how many entries an idle shard may write for each block, and in each second.
 	idleEntries = 3
 )
@@ -128,10 +126,12 @@ func (w *world) auditIdleLeader() {
 	require(len(w.checker.log)-entries <= allowed, "with no order open, the log has grown by %d entries in %d s", len(w.checker.log)-entries, span)
 	w.compareLeaders()
 	held := heldOrders{map[[2]any]bool{}, map[string]int{}}
-	held.search(reflect.ValueOf(w.leader().running.leader), "Leader", false)
-	for _, way := range slices.Sorted(maps.Keys(held.byWay)) {
-		require(held.byWay[way] <= mostRemembered, "with no order open, the leader holds %d by %s", held.byWay[way], way)
+	held.search(reflect.ValueOf(w.leader().running.leader), "Leader")
+	total := 0
+	for _, count := range held.byWay {
+		total += count
 	}
+	require(total <= mostRemembered*len(w.chains), "with no order open, the leader holds %d: %v", total, held.byWay)
 }
 
 // moveToAnotherChain revises an order so.

@@ -261,6 +261,9 @@ func (s *Scheduler) move(t *Ticket, next state) {
 		if t.order.Spec.Signer != nil {
 			c.naming.Delete(t)
 		}
+		if last := &c.failing.let[t.priority()]; *last == t {
+			*last = nil
+		}
 		delete(s.tickets, t.order.ID)
 		for _, at := range t.seats {
 			at.tickets--
