@@ -38,10 +38,11 @@ func (w *world) auditEntry(command *ledger.Command) {
 	require(size <= w.scaled(consensus.MaxEntryBytes) && size+others <= consensus.MaxEntryBytes, "an entry of %d bytes is too large for the log", size+others)
 }
 
-// auditFrame holds replies and other nodes' messages only to the links' real limit. A request says how large its reply may be.
+// auditFrame holds replies, sifts and other nodes' messages only to the links' real limit. A request says how large its reply may be,
+// and what a node can read how large a sift.
 func (w *world) auditFrame(from *process, m *wire.Message, size int) {
 	limit := link.MaxFrame
-	if from.Role == pki.Store && m.Reply == nil {
+	if from.Role == pki.Store && m.Reply == nil && m.Sift == nil {
 		limit = w.scaled(limit)
 	}
 	require(size <= limit, "a message of %d bytes is too large for a link", size)
@@ -147,13 +148,14 @@ func TestANewLeaderTakesInALongQueueInSteps(t *testing.T) {
 // Bug 880.
 func TestLargeBlockedStopsAreCheckedInMessagesThatFit(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.price = -5
 		var stops []*order.Spec
 		for range 40 {
 			stop := w.newOrder(c, 0)
-			stop.Trigger, stop.Preconditions = priceIs(order.Lte, 50), slices.Repeat([]order.Condition{isOpen()}, 64)
+			stop.Trigger, stop.Call = priceIs(order.Gte, 0), w.call(trade, 0, 1)
+			stop.Preconditions = slices.Repeat([]order.Condition{isOpen()}, 64)
 			stops = append(stops, stop)
 		}
+		c.refusesCode = true // No sift can judge them.
 		w.submit(stops...)
 		w.run(10 * time.Second)
 		c.price = 1
@@ -178,6 +180,8 @@ func TestSuspensionsOfALongQueueAreCountedAndChangedInSteps(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		w.suspend(order.Suspension{Name: "all", ChainID: c.ID})
 		queued := w.pausedQueue(c, 400)
+		asleep := w.leader().running.leader.Overview().Chains[0].Queue.Suspended
+		require(asleep == len(queued), "%d suspended orders stand in line, before those that may go", len(queued)-asleep)
 		w.resume(c)
 		w.run(2 * time.Second)
 		w.suspend(order.Suspension{Name: "some", ChainID: c.ID, Prefix: "{p1}"})

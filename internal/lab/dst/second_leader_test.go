@@ -166,9 +166,10 @@ func TestABlockedStopThatMovesToAnotherChainLeavesNothingBehind(t *testing.T) {
 // Bug 831.
 func TestStopsThatHaveEndedTakeNoRoom(t *testing.T) {
 	onBothRoutes(t, func(w *world, c *modelChain) {
-		for position := range byte(20) {
+		for i := range uint32(20) {
 			stop := w.newOrder(c, 0)
-			stop.Trigger = condition(readPosition, position%positions, order.Gt, 1000)
+			stop.Trigger = priceIs(order.Gt, 100)
+			stop.Trigger.Probe.ViewGas = 50_000 + i // So each has a call of its own.
 			w.submit(stop)
 			w.run(100 * time.Millisecond)
 			w.cancel(stop.Key)

@@ -95,11 +95,11 @@ func (s *Scheduler) stepReview(c *Chain) {
 				r.next = ledger.PlaceOf(o)
 				return
 			}
-			if t := s.tickets[o.ID]; t != nil {
+			if t := s.tickets[o.ID]; t == nil {
+				s.ticketOf(o)
+			} else {
 				t.reroute()
 				s.renewNap(t)
-			} else if t = s.ticketOf(o); t.state == ready {
-				s.sleepsSuspended(t) // In its line it would stand before the orders that may go.
 			}
 		}
 	}

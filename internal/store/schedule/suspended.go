@@ -13,7 +13,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// A suspended order sleeps from its first turn until a suspension changes. Meanwhile a lane checks it, on two endpoints, until it passes.
+// A suspended order sleeps until a suspension changes. Meanwhile a lane checks it, on two endpoints, until it passes.
 // What is found only goes on record.
 
 const (
