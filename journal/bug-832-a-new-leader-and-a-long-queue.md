@@ -21,4 +21,22 @@ Whatever else visited many tickets in one step now does a part in each: waking s
 **What failed first.** With bounded steps alone, the order still waited 4 to 6 s, and leaders still resigned. The leader now asked for its next step at once, and the store's timer ran each in a goroutine of its own.
 Every message added one more of those, and none ever left, so the line for the lock grew until an entry waited in it past the timeout. One goroutine now makes those steps. The simulation could not have shown it, since it has no lock.
 
-**Tests.** `TestANewLeaderTakesInALongQueueInSteps` and `TestSeedsWithTinyLimits`, in which a step may visit four orders for each purpose. Every run of the simulation fails on a step that shuffles more than its limits allow.
+A suspended order also stood in its line until a lane was offered it. While a million urgent ones fired, an urgent order of the same chain waited 19 s behind them. It now sleeps from when it falls due.
+
+**On real processes.** All nodes shared eight cores of a busy host. The times run to the urgent order's block, with one every 100 ms, and each row is the worst order of one or two runs.
+
+| Queued stops | Event | Before | Now |
+|---|---|---|---|
+| 1,000,000, suspended | They fire | 14 s | 1.2 s |
+| | The leader is killed | 39 s | 0.9 s |
+| | A suspension is added | 13 s, beside half as many | 0.5 s |
+| 1,750,000, suspended | The leader is killed | Not back after 136 s | 0.7 s |
+| 1,000,000, not suspended | The leader is killed | 18 s, beside 850,000 guarded ones | 0.6 s |
+
+`BenchmarkElectionBesideALongQueue` times the first signature from the leader's death: 0.90 and 1.17 s. A store had 1.8 GiB beside a million resting stops, and the leader 3.5 GiB once they were queued. One that had led before reached 4.8 GiB while they traded.
+In one run of a million guarded and urgent stops, before suspended orders slept at once and with five runnable processes for each core, a leader resigned as stalled while they fired. Orders then waited 2.3 s. That was not traced, and did not come again in the one run since.
+
+**Cost.** The tree takes about 20 bytes for each queued order. `BenchmarkLeader/plain` cannot tell it: 17.5, 19.8 and 22.2 µs an order under the lock before, and 18.1, 19.3 and 20.1 after.
+A review takes about 4 s for a million. Meanwhile `max_queued` counts only the orders that it has reached, and an exclusive order or a lower priority may wait for it.
+
+**Tests.** `TestNoOrderPassesOneThatANewLeaderHasYetToTakeIn` fails without either rule. `TestSuspensionsOfALongQueueAreCountedAndChangedInSteps`, `TestANewLeaderTakesInALongQueueInSteps` and `TestSeedsWithTinyLimits` let a step visit four orders for each purpose. Every run of the simulation fails on a step that shuffles more than its limits allow.
