@@ -17,6 +17,6 @@ Orders of a marked day shrink only once a spare copy has them. A spare is named 
 
 **Cost.** Three more small requests for each day's file that is written, and twice the room for a marked day, for good.
 
-**What remains.** It takes two late requests of one day to get round this: the deletion of a mark, and then a later write. A second backup that is frozen for the whole retention just before its write can do so too.
+**What remains.** A mark that a kill leaves is found by a listing, which must be less late than the retention. [Bug 947](bug-947-a-late-deletion-of-a-mark.md) gave each write a mark of its own.
 
 **Test.** `TestAWriteThatLandsLateLosesNoShrunkOrder` delays each write and deletion in turn.

@@ -145,7 +145,7 @@ func (a *archiver) pass(ctx context.Context, shelf Shelf, from polled, due order
 // It also stops, and reports that, once the later days' drafts no longer fit the lines that this one keeps for them.
 func (a *archiver) replaceAll(ctx context.Context, shelf Shelf, from polled, drafts map[dayFile]*draft, offer dayOffer, found *listedArchive) (again bool, _ error) {
 	for _, file := range oldestFirst(slices.Collect(maps.Keys(drafts))) {
-		drafts[file].spares = found.spares[file]
+		drafts[file].beside = found.beside[file]
 		now, err := a.replace(ctx, shelf, from, drafts[file], found.index)
 		if err != nil {
 			return false, fmt.Errorf("%s: %w", shelf.nameOf(file), err)

@@ -31,8 +31,7 @@ type draft struct {
 	sum uint64
 	// found are the adopted orders, and those whose lines an earlier day keeps. Their lines are held back, since a lost history may have left better ones.
 	found map[string]foundLine
-	// spares names those that the day has.
-	spares []string
+	beside
 }
 
 type foundLine struct {

@@ -21,7 +21,7 @@ const indexName, waivedSuffix = "index.json", ".gone"
 var (
 	dayName = regexp.MustCompile(`^\d{4}-\d\d-\d\d\.jsonl\.gz$`)
 	// ownName is that of a day's file, its mark or its spare.
-	ownName = regexp.MustCompile(`^\d{4}-\d\d-\d\d\.(jsonl\.gz|unsure|spare-[0-9a-f]{16})$`)
+	ownName = regexp.MustCompile(`^\d{4}-\d\d-\d\d\.(jsonl\.gz|unsure|(writing|spare)-[0-9a-f]{16})$`)
 )
 
 // index is what is known of the archive's files. All of it can be learnt again from them.
@@ -65,14 +65,14 @@ type listedArchive struct {
 	indexed bool
 	// waived have a mark, by which an operator does without their shrunk orders.
 	waived     map[dayFile]bool
-	spares     map[dayFile][]string
+	beside     map[dayFile]beside
 	unfinished []Stored
 }
 
 func readArchive(ctx context.Context, shelf Shelf) (*listedArchive, error) {
 	var noted index
 	stream, err := shelf.Get(ctx, shelf.prefix+indexName)
-	found := &listedArchive{index: index{}, waived: map[dayFile]bool{}, spares: map[dayFile][]string{}, indexed: err == nil}
+	found := &listedArchive{index: index{}, waived: map[dayFile]bool{}, beside: map[dayFile]beside{}, indexed: err == nil}
 	if found.indexed {
 		text, err := io.ReadAll(stream)
 		if err := errors.Join(err, stream.Close()); err != nil {
@@ -92,9 +92,9 @@ func readArchive(ctx context.Context, shelf Shelf) (*listedArchive, error) {
 			found.unfinished = append(found.unfinished, stored)
 		case strings.HasSuffix(name, waivedSuffix):
 			found.waived[dayFile(strings.TrimSuffix(name, waivedSuffix))] = true
-		case spareName.MatchString(base):
-			day, _, _ := strings.Cut(name, spareInfix)
-			found.spares[dayFile(day)] = append(found.spares[dayFile(day)], stored.Name)
+		case besideName.MatchString(base):
+			day, _, _ := strings.Cut(name, ".")
+			found.beside[dayFile(day)] = found.beside[dayFile(day)].with(stored.Name)
 		case !dayName.MatchString(base):
 		case noted[file].Size == stored.Size:
 			found.index[file] = noted[file]

@@ -1,46 +1,71 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"iter"
+	"math/rand/v2"
+	"path"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 )
 
 // A write whose outcome is unknown may land at any time, and put back a file that lacks orders which have since shrunk.
-// So a mark stands beside a day while it is written, and for good unless that write is known to have ended. Orders of a marked
-// day shrink only once a spare has them. A spare is named by its lines, so no write can replace it with others.
+// So each write of a day has a mark of its own, which goes once that write is known to have ended. If it is not, the day gets a mark
+// that is never deleted. Orders of a marked day shrink only once a spare has them. A spare is named by its lines, so no write can replace it with others.
 
-const unsureSuffix, spareInfix = ".unsure", ".spare-"
+const unsureSuffix, writingInfix, spareInfix = ".unsure", ".writing-", ".spare-"
 
-var spareName = regexp.MustCompile(`^\d{4}-\d\d-\d\d\.spare-[0-9a-f]{16}$`)
+var besideName = regexp.MustCompile(`^\d{4}-\d\d-\d\d\.(writing|spare)-[0-9a-f]{16}$`)
+
+// beside is what is listed beside a day's file: its spares, and whether a write has left its own mark.
+type beside struct {
+	spares  []string
+	writing bool
+}
+
+func (b beside) with(name string) beside {
+	if strings.Contains(path.Base(name), spareInfix) {
+		return beside{append(b.spares, name), b.writing}
+	}
+	return beside{b.spares, true}
+}
 
 func (s Shelf) markOf(file dayFile) string { return s.prefix + string(file) + unsureSuffix }
 
+func (s Shelf) putMark(ctx context.Context, name string) error {
+	return s.Put(ctx, name, sectionOf([]byte("A write of this day may yet land, so Kestrel keeps a spare of its shrunk orders.\n")))
+}
+
 // putMarked writes a day whose orders may shrink.
 func (s Shelf) putMarked(ctx context.Context, file dayFile, content *io.SectionReader) error {
-	const text = "A write of this day may yet land, so Kestrel keeps a spare of its shrunk orders.\n"
-	marked, err := s.sizeOrZero(ctx, s.markOf(file))
-	if err == nil && marked == 0 {
-		err = s.Put(ctx, s.markOf(file), sectionOf([]byte(text)))
+	if marked, err := s.sizeOrZero(ctx, s.markOf(file)); err != nil {
+		return err
+	} else if marked > 0 {
+		return s.Put(ctx, s.nameOf(file), content)
 	}
-	if err != nil {
+	own := fmt.Sprintf("%s%s%s%016x", s.prefix, file, writingInfix, rand.Uint64()) // A deletion may land late too.
+	if err := s.putMark(ctx, own); err != nil {
 		return err
 	}
 	before := s.Repeats()
-	if err := s.Put(ctx, s.nameOf(file), content); err != nil || marked > 0 || s.Repeats() != before {
-		return err
+	failure := s.Put(ctx, s.nameOf(file), content)
+	if failure != nil || s.Repeats() != before {
+		if err := s.putMark(ctx, s.markOf(file)); err != nil {
+			return cmp.Or(failure, err)
+		}
 	}
-	return s.Delete(ctx, s.markOf(file))
+	return cmp.Or(failure, s.Delete(ctx, own))
 }
 
 // keepSpare gives a marked day a spare with the lines of its finished draft, in place of those that the draft has taken in.
 func (s Shelf) keepSpare(ctx context.Context, d *draft) error {
-	if marked, err := s.sizeOrZero(ctx, s.markOf(d.file)); marked == 0 || err != nil {
+	if marked, err := s.sizeOrZero(ctx, s.markOf(d.file)); marked == 0 && !d.writing || err != nil {
 		return err
 	}
 	name := fmt.Sprintf("%s%s%s%016x", s.prefix, d.file, spareInfix, d.sum)

@@ -56,8 +56,39 @@ func landLate(t *testing.T, skipped, tries int) (reached bool) {
 			got = append(got, l.Key)
 		}
 	}
-	if others := len(far.held("/orders/")) - 1; len(got) != len(keys) || others > 2 || !reached && others > 0 {
+	if others := len(far.held("/orders/")) - 1; len(got) != len(keys) || others > 4 || !reached && others > 0 {
 		t.Errorf("with write %d late, the day has %v, and %d other objects", skipped, got, others)
 	}
 	return reached
+}
+
+// Bug 947.
+func TestALateDeletionTakesNoOtherWritesMark(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		far, b := newFarBucket(), newBooks(t)
+		target := far.target()
+		pass := func(key, method, delayed string) (land func()) {
+			far.delays = func(r *http.Request, carryOut func()) bool {
+				if land != nil || r.Method != method || !strings.HasSuffix(r.URL.Path, delayed) {
+					return false
+				}
+				land = carryOut
+				return true
+			}
+			b.end(1, key)
+			b.today = 3
+			must.Get(b.pass(target))
+			return land
+		}
+		b.due = 1 // There is a retention, and nothing is due.
+		deletion, write := pass("a", http.MethodDelete, ""), pass("b", http.MethodPut, daySuffix)
+		deletion()
+		b.due = b.now()
+		pass("c", "", "")
+		write()
+		must.Get(b.pass(target))
+		if must.Do(t, b.verify(target)); b.ledger.Order("c").Shrunk == nil {
+			t.Error("nothing was at stake")
+		}
+	})
 }

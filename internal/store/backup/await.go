@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -17,7 +18,7 @@ const (
 func (r Reading) awaitBase(ctx context.Context) (*catalog, error) {
 	var end uint64
 	for began, grewAt := time.Now(), time.Now(); ; {
-		found, err := r.awaitWitnessed(ctx)
+		found, err := r.awaitListing(ctx)
 		if err != nil || r.OnWait == nil || r.Series != "" {
 			return found, err
 		}
@@ -42,12 +43,19 @@ func (r Reading) awaitBase(ctx context.Context) (*catalog, error) {
 	}
 }
 
-// awaitWitnessed lists the shelf until it shows what a witness was told, since the listing may be late.
-func (r Reading) awaitWitnessed(ctx context.Context) (*catalog, error) {
-	for began := time.Now(); ; {
+// awaitListing outlasts a listing that is late, or out of order. It waits for what a witness was told, and then for the logs before those that it has seen.
+func (r Reading) awaitListing(ctx context.Context) (*catalog, error) {
+	var seen map[seriesID]uint64
+	for began, lag := time.Now(), r.Shelf.ListingLag(); ; {
 		found, err := r.Shelf.catalog(ctx)
-		if err != nil || found.missing(r.Witnessed) == "" || time.Since(began) >= r.Shelf.ListingLag() {
-			return found, err
+		if err != nil {
+			return nil, err
+		}
+		if seen == nil && found.missing(r.Witnessed) == "" {
+			seen = found.recentTips(lag)
+		}
+		if seen != nil && found.closeAt(seen) || time.Since(began) >= lag {
+			return found, nil
 		}
 		select {
 		case <-time.After(logPeriod):
@@ -55,4 +63,28 @@ func (r Reading) awaitWitnessed(ctx context.Context) (*catalog, error) {
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// recentTips returns the ends of the logs that were still being written within lag of the newest object.
+func (c *catalog) recentTips(lag time.Duration) map[seriesID]uint64 {
+	tips, latest := map[seriesID]uint64{}, c.latest()
+	for _, s := range c.series {
+		if tip := s.tip(); len(s.bases) > 0 && latest.Sub(tip.Modified) < lag {
+			tips[s.seriesID] = tip.last
+		}
+	}
+	return tips
+}
+
+// closeAt reports whether each series reaches its tip with no gap. If so, it leaves out the logs beyond a later gap, which are newer than the reading.
+func (c *catalog) closeAt(tips map[seriesID]uint64) bool {
+	if slices.ContainsFunc(c.series, func(s *series) bool { return s.reach() < tips[s.seriesID] }) {
+		return false
+	}
+	for _, s := range c.series {
+		if reach := s.reach(); tips[s.seriesID] > 0 {
+			s.logs = slices.DeleteFunc(s.logs, func(log object) bool { return log.first > reach })
+		}
+	}
+	return true
 }

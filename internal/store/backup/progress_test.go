@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"math/rand/v2"
 	"path"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -183,6 +185,38 @@ func TestTheLogsOfABaseThatIsNotListedYetAreKept(t *testing.T) {
 		r.inspect()
 		time.Sleep(time.Second)
 		r.expectWhole(1)
+	})
+}
+
+// Bug 946.
+func TestAReadingOutlastsAListingThatIsOutOfOrder(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		w := &world{bucket: newFarBucket()}
+		w.rig = newRig(t, w.bucket.target())
+		w.stores = &farStores{shard: w.shard}
+		w.bucket.lag = func(name string) time.Duration {
+			if log, _ := parseObject(w.shelf().prefix, Stored{Name: name}); log.first/8%2 == 1 {
+				return 4 * time.Second
+			}
+			return 0
+		}
+		reading := Reading{Shelf: w.shelf(), Keys: []age.Identity{w.key}}
+		var readers sync.WaitGroup
+		for at := range 8 {
+			readers.Go(func() {
+				time.Sleep(time.Duration(15+at) * time.Second)
+				if reached, err := reading.Replay(t.Context(), new(textSink)); err != nil {
+					t.Errorf("it gives %+v and %v", reached, err)
+				}
+			})
+		}
+		w.run(24*time.Second, true)
+		readers.Wait()
+		logs := w.bucket.held("/log-")
+		must.Get(w.bucket.Backend.DeleteObject("backups", logs[len(logs)-8].Key))
+		if _, err := reading.Replay(t.Context(), new(textSink)); !errors.Is(err, ErrDamaged) {
+			t.Errorf("a real gap gives %v", err)
+		}
 	})
 }
 
