@@ -247,6 +247,28 @@ func TestAnOrderWhoseTryComesToNothingAfterALiftGetsNoOther(t *testing.T) {
 	})
 }
 
+// Bug 963.
+func TestOrdersThatAwaitTheirBlockHoldUpNoRehearsal(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.suspend(order.Suspension{Name: "all", ChainID: c.ID})
+		for _, n := range c.nodes {
+			n.delay = 100 * time.Millisecond
+		}
+		early := make([]*order.Spec, 400)
+		for i := range early {
+			early[i] = w.newOrder(c, 0)
+			early[i].MinBlock = 10_000
+		}
+		w.submit(early...)
+		w.run(4 * time.Second)
+		w.submitPlain(c, 1)
+		w.run(3 * time.Second)
+		view := w.stopped()
+		require(view.Passed == 1, "the counts are %+v", view)
+		w.cancelAll()
+	}, func(w *world) { w.tuning.MaxQueued = 1000 })
+}
+
 // Bug 882.
 func TestARehearsalReadsPostconditions(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {

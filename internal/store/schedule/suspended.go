@@ -34,6 +34,7 @@ type rehearsals struct {
 	// out are those of the last checks, until their findings come or givenUpAt does.
 	out                         map[order.ID]rehearsal
 	givenUpAt, nextAt, repeatAt time.Duration
+	rounds                      int
 	// beforePass is the turn before that of the last pass, so that a fresh order begins with that sender.
 	beforePass int
 	// found is what the ledger has yet to hear.
@@ -112,6 +113,8 @@ func (s *Scheduler) handRehearsals(c *Chain, callTime time.Duration) {
 	if now >= k.repeatAt {
 		lists = append(lists, &k.again)
 	}
+	k.rounds++ // Each list is first in its turn, so that none starves the others.
+	lists = slices.Concat(lists[k.rounds%len(lists):], lists[:k.rounds%len(lists)])
 	k.out = map[order.ID]rehearsal{}
 	var works []*wire.Work
 	calls, size, tried := 0, 0, 0
@@ -157,7 +160,7 @@ func (s *Scheduler) handRehearsals(c *Chain, callTime time.Duration) {
 // mayRehearse is false for an order that would get no check if it were released. One that was signed before the suspension may still go.
 func (s *Scheduler) mayRehearse(t *Ticket, guard common.Address) bool {
 	routed := guard != (common.Address{}) || !t.order.Spec.NeedsGuard()
-	return routed && !t.unsaved() && !t.order.HasOpenTry() && s.standingOf(t) != Unarmed
+	return routed && !t.unsaved() && !t.order.HasOpenTry() && t.order.MinBlock <= t.chain.state.Cursor.Number && s.standingOf(t) != Unarmed
 }
 
 func (s *Scheduler) standingOf(t *Ticket) Standing {
