@@ -65,6 +65,16 @@ func (r Relays) Polled(e *Endpoint, result Result, began, now time.Time) {
 	polls.late = polls.owing
 }
 
+// Pace returns how many sends a second the lowest of their quotas takes, or zero if none is known.
+func (r Relays) Pace() (pace float64) {
+	for _, e := range r.Set.all {
+		if own := e.Budget.SendsPerSecond(); own > 0 && (pace == 0 || own < pace) {
+			pace = own
+		}
+	}
+	return pace
+}
+
 // RelaySend is a send to a relay that has yet to end.
 type RelaySend struct {
 	to     *Endpoint

@@ -314,6 +314,9 @@ func (a *Account) Prepay(sends float64, now time.Time) {
 
 func (a *Account) sendWeight() float64 { return a.Plan.Weight("eth_sendRawTransaction") }
 
+// SendsPerSecond returns how many transactions the endpoint's whole quota takes, or zero without a limit.
+func (a *Account) SendsPerSecond() float64 { return a.share.Limit / a.sendWeight() }
+
 // Sends returns how many of some transactions may be sent now. They may go into debt, since the checks of repairs
 // use the same credit, and would be wasted if these waited.
 func (a *Account) Sends(wanted int, now time.Time) int {

@@ -49,6 +49,12 @@ func (c *Client) SetRelays(first int, urls []string) {
 // HasRelays reports whether any are listed.
 func (c *Client) HasRelays() bool { return c.hasRelays.Load() }
 
+// RelayPace returns how many sends a second the lowest of their quotas takes, or zero if none is known.
+func (c *Client) RelayPace() (pace float64) {
+	c.locked(func(time.Time) { pace = c.relays.Pace() })
+	return pace
+}
+
 func (c *Client) watchRelay(e *remote) {
 	e.spawn(func(ctx context.Context) {
 		defer e.closeIdle()

@@ -70,6 +70,8 @@ type broadcast struct {
 	withdrawals map[uint64][]sentTx
 	// beside, unless nil, has no reply yet. It left with one of sends, and holds that one's slots which go the other way.
 	beside *send
+	// relayTook is the most that a relay has taken in one send, since its quota last kept anything back.
+	relayTook int
 }
 
 type send struct {
@@ -345,6 +347,9 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 // noteClasses reports whether a transaction has to be sent again.
 func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 	b := &l.broadcast
+	if sent.relayed {
+		b.noteRelayed(result)
+	}
 	for i, s := range sent.txs {
 		if s.Attempt != s.offered {
 			continue

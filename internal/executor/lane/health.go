@@ -64,6 +64,10 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 		window = 1
 	}
 	room := max(min(min(int(min(affordable, math.MaxInt32)), window-len(l.slots), max(l.world.CheckRoom(), l.intake.halfway))-promised, maxBatch), 0)
+	// Room is for orders, and a carrier takes many in one slot.
+	if slots := l.relayRoom(); l.guarding.verified == (common.Address{}) || slots <= 0 {
+		room = max(min(room, slots-promised), 0)
+	}
 	if usual := l.intake.usualGas*(v.Price()+v.Head.BaseFee/4) + l.cfg.Profile.L1FeeReserve; v.Spare < usual && len(l.slots) == 0 {
 		// It keeps its room, for a smaller order.
 		return room, wire.Unfunded, fmt.Sprintf("an order like its last needs %s coins", order.Coins(new(big.Int).SetUint64(v.Reserve()+usual)))

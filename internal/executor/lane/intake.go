@@ -143,7 +143,8 @@ func (l *Lane) stepIntake() {
 
 // takeUp begins a batch's check, or gives it back. It reports false if the batch is to wait.
 func (l *Lane) takeUp(b *batch) bool {
-	switch room, health, _ := l.room(l.intake.promised(b)); {
+	room, health, _ := l.room(l.intake.promised(b))
+	switch room = min(room, max(l.relayRoom(), 0)); {
 	case room == 0 && health == wire.ChainUnreachable && l.now-b.since <= headPatience:
 		return false
 	case room == 0:

@@ -157,6 +157,7 @@ func (*rig) OrderTime() time.Duration        { return 0 }
 func (*rig) AwaitQuota()                     {}
 func (*rig) IsQuotaAwaited() bool            { return false }
 func (*rig) SendRoom() int                   { return maxWindow }
+func (*rig) RelayPace() float64              { return 0 }
 func (*rig) HasRelays() bool                 { return false }
 func (*rig) Relay(uint64, [][]byte, bool)    { panic("the chain has no relay") }
 func (*rig) Withdraw(uint64, [][]byte)       { panic("the chain has no relay") }

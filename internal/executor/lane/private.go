@@ -14,6 +14,8 @@ import (
 type Relays interface {
 	// HasRelays reports whether this executor's file lists any.
 	HasRelays() bool
+	// RelayPace returns how many sends a second the lowest of their quotas takes, or zero if none is known.
+	RelayPace() float64
 	// Relay is Send, to a relay. Only with no transactions does it ask for a pending nonce.
 	Relay(id uint64, raws [][]byte, again bool)
 	// Withdraw gives no-ops to every relay. It is always answered, through Lane.Withdrawn.

@@ -20,8 +20,8 @@ type privateRig struct {
 	relayed, public map[order.Nonce]bool
 	// each, unless zero, is how much of the relay's quota a transaction takes. It saves up a second's worth, and is spent until spentUntil.
 	each, spentUntil time.Duration
-	// isDown leaves the relay's sends without a known answer.
-	isDown bool
+	// pace is what is known of that quota.
+	pace float64
 }
 
 func newPrivateRig(t *testing.T) *privateRig {
@@ -53,7 +53,7 @@ func (r *privateRig) Send(id uint64, raws [][]byte, _ bool) {
 
 func (r *privateRig) Relay(id uint64, raws [][]byte, _ bool) {
 	sent := chain.Sent{Classes: make([]chain.Class, len(raws))}
-	for i := 0; i < len(raws) && !r.isDown; i++ {
+	for i := range raws {
 		if r.spentUntil = max(r.spentUntil, r.clock-time.Second); r.spentUntil+r.each > r.clock {
 			sent.Withheld = len(raws) - i
 			break
@@ -94,5 +94,51 @@ func TestALineOfCallsAndNoopsTakesNoRoundTripForEach(t *testing.T) {
 	}
 	if r.run(5 * time.Second); r.state.Lane.Mined != count {
 		t.Errorf("%d of %d nonces are mined", r.state.Lane.Mined, count)
+	}
+}
+
+func (r *privateRig) RelayPace() float64 { return r.pace }
+
+// Bug 983.
+func TestALaneSignsNoMoreThanItsRelaysQuotaCarries(t *testing.T) {
+	for name, c := range map[string]struct {
+		each time.Duration
+		pace float64
+	}{"unknown": {time.Second / 5, 0}, "stated": {time.Second, 1}} {
+		t.Run(name, func(t *testing.T) {
+			r := newPrivateRig(t)
+			r.each, r.pace = c.each, c.pace
+			for end := r.clock + 2*time.Minute; r.clock < end; {
+				r.offer(maxWindow)
+			}
+			if mined, least := r.state.Lane.Mined, order.Nonce(100*time.Second/c.each); len(r.whys) > 0 || mined < least {
+				t.Errorf("%d calls got a no-op, and %d nonces are mined, where the quota carries over %d", len(r.whys), mined, least)
+			}
+		})
+	}
+}
+
+func TestARelayWithNoQuotaSoonGetsWholeBatches(t *testing.T) {
+	r := newPrivateRig(t)
+	r.offer(maxWindow)
+	if r.run(3 * r.trip); r.ready.Room < maxWindow {
+		t.Errorf("after one send it has room for %d", r.ready.Room)
+	}
+}
+
+// Bug 983. The quota may shrink under a line that is signed already.
+func TestNoopsDoNotQueueForARelaysQuota(t *testing.T) {
+	const count = 400
+	r := newPrivateRig(t)
+	r.each = time.Second
+	r.state.Lane.Next = count
+	for nonce := range order.Nonce(count) {
+		call := order.Attempt{Kind: order.Original, Fees: order.Fees{Gas: callGas, Tip: r.head.BaseFee, Cap: 10 * r.head.BaseFee}, Checked: r.head.BlockRef}
+		spec := &order.Spec{ChainID: simulatedID, GasLimit: callGas}
+		r.orders = append(r.orders, &order.Order{ID: order.ID(nonce + 1), Nonce: nonce, State: order.Sent, SignedIn: 7, Spec: spec, Attempts: []order.Attempt{call}})
+	}
+	r.tell(r.orders...)
+	if r.run(time.Minute); r.state.Lane.Mined != count {
+		t.Errorf("after a minute, %d of %d nonces are mined", r.state.Lane.Mined, count)
 	}
 }

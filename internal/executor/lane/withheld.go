@@ -45,6 +45,11 @@ func (l *Lane) dropWithheld(id uint64, result *chain.Sent) (all bool) {
 func (l *Lane) withholdFrom(sent *send, left int) {
 	for _, s := range sent.txs[left:] {
 		l.withhold(s.openSlot)
+		// A relay that has lately taken the lane's calls is in no outage, and the no-op has no time to queue for it.
+		s.vetted = s.vetted || sent.relayed && s.Attempt.Kind == order.Noop && !s.HadNoChance(l.now)
+	}
+	if sent.relayed {
+		l.broadcast.relayTook = 0
 	}
 	sent.txs, l.broadcast.nextAt = sent.txs[:left], l.now+quotaPoll
 }

@@ -142,6 +142,8 @@ func (b *block) wouldRevert(tx *transaction) bool {
 
 func (r *rpcClient) HasRelays() bool { return r.listsRelays(r.chain) }
 
+func (r *rpcClient) RelayPace() float64 { return r.relays.Pace() }
+
 func (r *rpcClient) watchRelays() {
 	r.relays = endpoint.NewRelays()
 	var all []*endpoint.Endpoint

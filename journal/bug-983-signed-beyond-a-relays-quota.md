@@ -1,0 +1,25 @@
+# Bug 983: a burst was signed beyond the relays' quota, and its no-ops queued for that too
+
+**Fixed.** An independent tester, a model, found it on real processes, with no fault.
+
+**How it showed.** Two relays took 5 sends a second each, and 1,000 orders with `once` came at once. All were signed. After 50 s half got no-ops and failed as `delayed`, and the last nonce stayed open for over 191 s. Stating the quota changed nothing.
+
+**Causes.** A lane's room counted only the `rpc` endpoints' quota. On a public chain checks spend that too, so it is known before much is signed. Only sends spend a relay's.
+And the clock's no-op [goes to a relay first](private-sending.md), to tell an outage from a shunned call. So each waited for the same quota.
+
+**Fix.** All lanes together may have 10 s of the lowest relay's quota signed and not yet taken. A quota that is neither stated nor met is taken to be 12 sends a second.
+A lane may also have four times as much as a relay has taken from it in one send, until the quota keeps something back. So a relay with no limit soon gets whole batches. The bound counts slots, so a carrier is one.
+
+A no-op that the quota keeps from a relay goes to the nodes, if anything of its lane was taken in the last 20 s. Otherwise it waits as before, since a relay that refuses everything for its rate is in an outage.
+
+| Real processes, one run each | Orders that failed | Oldest open nonce |
+|---|---|---|
+| Learnt | 0 | 10 s |
+| Stated | 0 | 6 s |
+| Stated, with the guard | 0 | 5 s |
+
+**Not built.** A bound from the known quota alone: one that is not stated shows only after the first burst has been signed. Sparing the relays the no-ops of calls that they never had: a new holder cannot know which those are.
+
+**Cost.** Without a stated quota, a holder's first burst on a private chain starts with 120 slots over all lanes, and takes a send's round trip for each fourfold. A relay that takes under 3 sends a second, and whose quota is not stated, can still cost some of those 120 their tries. Their nonces close in time.
+
+**Tests.** `TestALaneSignsNoMoreThanItsRelaysQuotaCarries` and `TestNoopsDoNotQueueForARelaysQuota` failed first. The simulation's relays have no quota, which is why no seed showed it.
