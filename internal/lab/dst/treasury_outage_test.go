@@ -36,3 +36,34 @@ func TestTopUpsResumeAfterALongOutageOfTheTreasurysKey(t *testing.T) {
 		})
 	}
 }
+
+// Bug 984. A top-up counts against the cap even if a no-op replaces it.
+func TestRelaysThatMineNothingDoNotUseUpTheCap(t *testing.T) {
+	for name, fault := range map[string]func(*world){
+		"calm":     func(*world) {},
+		"election": func(w *world) { w.leader().kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				c.setRelays(relaySwallows)
+				c.setBalance(0, 0)
+				c.setBalance(1, 0)
+				w.run(2 * time.Minute)
+				fault(w)
+				w.run(3 * time.Minute)
+				c.setRelays(relayWorks)
+				w.awaitPaid(c, 2*topUpTarget)
+			}, relays(2), withTreasury(4*topUpTarget+milli))
+		})
+	}
+}
+
+func TestAKeyThatMinersShunKeepsNoOtherFromItsTopUp(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.shunned = func(tx *transaction) bool { return tx.paysKey() && tx.call.To == keyAddress(0) }
+		c.setBalance(0, 0)
+		w.run(time.Minute)
+		c.setBalance(1, topUpBelow/2)
+		require(w.until(2*time.Minute, func() bool { return c.head.balance(1) >= topUpTarget }), "the other key is not topped up")
+	}, withTreasury(5000*milli))
+}

@@ -5,6 +5,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/holiman/uint256"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -34,7 +36,9 @@ type topUps struct {
 	// soughtIn is the generation whose lost top-ups have been found.
 	soughtIn uint64
 	// counted is a slot of the payer's before which the book has every payment, or nil.
-	counted   *order.Slot
+	counted *order.Slot
+	// lastMined is the newest whose nonce has been mined, or nil.
+	lastMined *order.Order
 	proposing bool
 }
 
@@ -103,6 +107,9 @@ func (l *Leader) readTopUps(c *chainState) {
 		o.Order = l.ledger.Order(o.Spec.Key)
 		if o.HasSlot() {
 			signed = append(signed, wire.Payment{Slot: o.Slot(), Value: o.Spec.Call.Value, At: o.Attempts[0].At})
+		}
+		if o.Inclusion != nil && (t.lastMined == nil || o.ID >= t.lastMined.ID) {
+			t.lastMined = o.Order
 		}
 		if lost := o.Adoption; lost != nil && lost.Start != nil {
 			signed = append(signed, wire.Payment{Slot: lost.Slot, Value: lost.Start.Value, At: o.EndedAt})
@@ -236,10 +243,24 @@ func (l *Leader) reviewTopUps(c *chainState) string {
 	ready, health := t.payer.inService() && l.payments.heard && !l.catchesUp(c), t.payer.queue.Health
 	able := ready && health == wire.Healthy
 	// Only a top-up that is signed in time can end this lane's slow_checks.
-	if now := l.signableNow(t, transfers); (able || ready && health == wire.SlowChecks) && len(now) > 0 {
+	if now := l.signableNow(t, t.sounding(transfers)); (able || ready && health == wire.SlowChecks) && len(now) > 0 {
 		l.proposeTopUps(t, l.submitTopUps(c, now))
 	}
 	return l.whyUnpaid(c, short, len(transfers) > 0 && !able)
+}
+
+// sounding puts one wei in place of the transfers that are due, if the last top-up was not mined in time. Each counts against the cap
+// even if a no-op replaces it. The payees take turns, since miners may shun just one. See journal/bug-984-an-incident-uses-up-the-cap.md.
+func (t *topUps) sounding(transfers []order.Call) []order.Call {
+	last := t.lastMined
+	switch {
+	case len(transfers) == 0 || last == nil || last.Inclusion.Outcome == order.CallSucceeded || last.Failure == nil || !last.Failure.Reason.IsForTime():
+		return transfers
+	case slices.ContainsFunc(t.open, func(o *topUp) bool { return o.State < order.Included }):
+		return nil
+	}
+	next := slices.IndexFunc(transfers, func(call order.Call) bool { return call.To == last.Spec.Call.To }) + 1
+	return []order.Call{{To: transfers[next%len(transfers)].To, Value: uint256.Int{1}}}
 }
 
 // signableNow lets top-ups go one at a time while signatures fail, and over the nonces that were signed in vain. Each of those has a room of its own.
