@@ -7,8 +7,10 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/slot"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // privateRig has a relay and nodes that are a round trip away. Blocks take the calls that the one has had, and the no-ops that the others have.
@@ -24,8 +26,8 @@ type privateRig struct {
 	pace float64
 }
 
-func newPrivateRig(t *testing.T) *privateRig {
-	r := &privateRig{rig: newRig(simulatedID), t: t, trip: 100 * time.Millisecond, relayed: map[order.Nonce]bool{}, public: map[order.Nonce]bool{}}
+func newPrivateRig(t *testing.T, chainID uint64) *privateRig {
+	r := &privateRig{rig: newRig(chainID), t: t, trip: 100 * time.Millisecond, relayed: map[order.Nonce]bool{}, public: map[order.Nonce]bool{}}
 	r.world, r.state.Chain.Private = r, true
 	r.mines = func(o *order.Order) bool { return r.public[o.Nonce] || r.relayed[o.Nonce] && !r.hasNoop(o.Nonce) }
 	r.tell()
@@ -87,7 +89,7 @@ func (r *privateRig) open(count int) {
 // Bug 980.
 func TestALineOfCallsAndNoopsTakesNoRoundTripForEach(t *testing.T) {
 	const count = 400
-	r := newPrivateRig(t)
+	r := newPrivateRig(t, simulatedID)
 	r.open(count)
 	for nonce := order.Nonce(0); nonce < count; nonce += 2 {
 		r.cancel(nonce)
@@ -106,7 +108,7 @@ func TestALaneSignsNoMoreThanItsRelaysQuotaCarries(t *testing.T) {
 		pace float64
 	}{"unknown": {time.Second / 5, 0}, "stated": {time.Second, 1}} {
 		t.Run(name, func(t *testing.T) {
-			r := newPrivateRig(t)
+			r := newPrivateRig(t, simulatedID)
 			r.each, r.pace = c.each, c.pace
 			for end := r.clock + 2*time.Minute; r.clock < end; {
 				r.offer(maxWindow)
@@ -119,7 +121,7 @@ func TestALaneSignsNoMoreThanItsRelaysQuotaCarries(t *testing.T) {
 }
 
 func TestARelayWithNoQuotaSoonGetsWholeBatches(t *testing.T) {
-	r := newPrivateRig(t)
+	r := newPrivateRig(t, simulatedID)
 	r.offer(maxWindow)
 	if r.run(3 * r.trip); r.ready.Room < maxWindow {
 		t.Errorf("after one send it has room for %d", r.ready.Room)
@@ -129,7 +131,7 @@ func TestARelayWithNoQuotaSoonGetsWholeBatches(t *testing.T) {
 // Bug 983. The quota may shrink under a line that is signed already.
 func TestNoopsDoNotQueueForARelaysQuota(t *testing.T) {
 	const count = 400
-	r := newPrivateRig(t)
+	r := newPrivateRig(t, simulatedID)
 	r.each = time.Second
 	r.state.Lane.Next = count
 	for nonce := range order.Nonce(count) {
@@ -140,5 +142,15 @@ func TestNoopsDoNotQueueForARelaysQuota(t *testing.T) {
 	r.tell(r.orders...)
 	if r.run(time.Minute); r.state.Lane.Mined != count {
 		t.Errorf("after a minute, %d of %d nonces are mined", r.state.Lane.Mined, count)
+	}
+}
+
+// Bug 985. A repeat goes to another relay, and a call has only three such blocks.
+func TestACallGoesAgainAfterAnySlowBlockThatLeavesItOut(t *testing.T) {
+	r := newPrivateRig(t, ethereumID)
+	r.open(1)
+	r.head.GasUsed, r.state.Progress = r.head.GasLimit, &wire.Progress{Mined: r.head.Number + 1} // It seems only to queue behind our other lanes.
+	if r.run(r.cfg.Profile.BlockTime); r.line.Standing != slot.Queued || !r.relayed[0] {
+		t.Errorf("its standing is %v, and it has gone again: %t", r.line.Standing, r.relayed[0])
 	}
 }

@@ -164,7 +164,8 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
 		l.learnFloor(l.previous, first, v)
 	}
-	return true, l.resends(v) > resends
+	// No read shows that a relay has lost a call, and scarce blocks leave none to spare for finding out.
+	return true, l.resends(v) > resends || v.Private && l.beat.isScarce(v)
 }
 
 // count takes so many blocks that have just been judged, and for which the lane could act.
