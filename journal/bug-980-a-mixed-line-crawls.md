@@ -18,6 +18,8 @@ My first version asked only whether anything of the lane had lately been taken. 
 | 1,000 at 100 ms | 0 | 14 s |
 | 2,000 at 150 ms | 0 | 29 s |
 | The same, with the holder killed after 3 s | 0 | 23 s |
+| The final code: 1,000 at 100 ms | 0 | 23 s |
+| The final code: 2,000 at 150 ms, with the holder killed after 10 s | 0 | 15 s |
 
 **Not built.** Joining the two replies into one: a relay that hangs would then count against a no-op that nodes have taken.
 
