@@ -37,7 +37,11 @@ func (k *checker) mayBeTooLarge(c *modelChain, o *order.Order) bool {
 func (c *modelChain) latelyIgnored(o *order.Order) bool {
 	skips, hadRoom := 0, false
 	c.since(o, func(b *block) bool {
-		if b.Number > o.Attempts[0].Checked.Number && b.nonces[keyOf(o.Signer)] == o.Nonce {
+		hadIt := slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool {
+			tx := c.transactions[a.Hash]
+			return tx != nil && tx.arrived < b.minedAt
+		})
+		if hadIt && b.nonces[keyOf(o.Signer)] == o.Nonce {
 			skips++
 			hadRoom = hadRoom || b.GasUsed+o.Spec.GasLimit <= b.GasLimit && c.w.now-b.minedAt < time.Minute
 		}

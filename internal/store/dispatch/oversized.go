@@ -32,7 +32,8 @@ func (l *Leader) reviewSizes(c *chainState) {
 			continue
 		}
 		c.queue.NoteMisfit(carrier, now)
-		hadItsTime := min(time.Duration(blocks)*c.profile.BlockTime, l.now.Wall.Sub(carrier.Attempts[0].At)) >= clearAfter // Blocks may come in a burst.
+		stood := min(l.now.Wall.Sub(carrier.Attempts[0].At), ln.queue.SinceMove(now))
+		hadItsTime := min(time.Duration(blocks)*c.profile.BlockTime, stood) >= clearAfter // Blocks may come in a burst.
 		if blocks >= leftAfterBlocks && (c.queue.KnownTooLarge(carrier, now) || hadItsTime && (!hasWay || l.holdsBack(ln))) {
 			l.clear(ln, carrier)
 			hasWay = true

@@ -135,7 +135,7 @@ func (c *Chain) mined(o *order.Order, now time.Duration) {
 	c.meter.ownGas += float64(o.Inclusion.GasUsed)
 	c.noteUptake(o)
 	if ln := c.lane(o.Signer); ln != nil {
-		ln.movedIn, ln.flowing = o.Inclusion.Block.Number, true
+		ln.movedIn, ln.movedAt, ln.flowing = o.Inclusion.Block.Number, now, true
 	}
 	if outcome := o.Inclusion.Outcome; o.IsCarrier() && outcome == order.CallSucceeded {
 		c.carrying.mined(o, now)

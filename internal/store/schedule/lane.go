@@ -64,6 +64,8 @@ type Lane struct {
 	// movedIn is the block since which its first open slot has been that, and flowing means that the block mined the one before.
 	movedIn uint64
 	flowing bool
+	// movedAt is when this leader last saw a block use one of its slots.
+	movedAt time.Duration
 	// workedAt is when it was last seen to take orders, or no lane did.
 	workedAt time.Duration
 	// ranOutAt is when a batch of its present holder last ran out of time, or zero.

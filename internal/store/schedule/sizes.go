@@ -139,6 +139,9 @@ func (ln *Lane) BlocksSinceMove() int {
 	return int(max(ln.chain.state.Cursor.Number, ln.movedIn) - ln.movedIn)
 }
 
+// SinceMove returns how long ago a block last used one of the lane's slots.
+func (ln *Lane) SinceMove(now time.Duration) time.Duration { return now - ln.movedAt }
+
 // NoteMisfit takes a carrier of several members, which blocks that had room for it have left out.
 func (c *Chain) NoteMisfit(carrier *order.Order, now time.Duration) {
 	s := &c.carrying.sizes
