@@ -11,3 +11,5 @@ An independent tester, a model, found it.
 **What it cost.** The versions share one `max_fee` while a try is open.
 
 **Tests.** `TestARunTradesWhenAClientsStopDoes` and `TestTheTriesOfTwoVersionsDoNotBothTradeAfterAReorg`.
+
+**A fault of this fix.** A second tester, a model, found that the new version also inherited what the old one had spent of `max_fee`, for good. It showed `armed`, and waited for fees. Once the old tries are final, such a run is now cancelled and a new one made, which loses its place once. `TestANewVersionHasAllItsMaxFeeOnceTheOldOnesTriesAreFinal`.

@@ -118,7 +118,7 @@ without "keeping clients off the treasury" store/schedule/named.go 'if ln.Treasu
 without "a second endpoint's word on a sift's pass" executor/follow/sift.go 'if !ask.OfQueue {' 'if false {'
 without "checks of blocked stops" store/blocked/checks.go 'if pace.Now < b.checkAt ||' 'if true ||'
 without "a second endpoint's word on a resolver's answer" executor/watch/ballots.go 'quorum: w.view.Quorum}' 'quorum: 1}'
-without "a second endpoint's logs" executor/watch/logs.go 'reached[len(reached)-quorum]' 'reached[len(reached)-1]'
+without "a second endpoint's logs" executor/watch/scan.go 'reached[len(reached)-quorum]' 'reached[len(reached)-1]'
 without "reading logs again after a reorg" executor/watch/heads.go 'x.tip.rewind(from)' '_ = from'
 without "the mark of having been due" store/ledger/orders.go 'l.markDue(old, fresh)' ''
 exit "$unnoticed"

@@ -1,10 +1,12 @@
 package dst
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -206,20 +208,31 @@ func TestOneEndpointsFalseHeadHoldsUpNoRun(t *testing.T) {
 	}
 }
 
-// Bug 864. A check takes longer than a version lasts.
+// dust gives the stop a new version, and so a new call, in every block.
+func dust(declared intent) func(*twins) {
+	return func(t *twins) {
+		for _, n := range t.c.nodes {
+			n.slowBy(blockTime)
+		}
+		for block := 0; len(t.venue.tradesBy(t.c.head)) == 0; block++ {
+			t.change(func(s *stop) { s.opening, s.intent = s.opening+1, declared })
+			if block == 8 {
+				t.c.price = twinTrigger
+			}
+			client, run := t.tradedIn()
+			require(client == 0 || cmp.Or(run, t.c.head.Number+1) <= client+twinLag, "the client's stop traded in block %d, and the run has not", client)
+		}
+	}
+}
+
+// Bug 864.
 func TestAStopWhoseVersionChangesInEveryBlockTrades(t *testing.T) {
 	for _, isGuarded := range []bool{false, true} {
-		playTwins(t, "dust", isGuarded, func(t *twins) {
-			for _, n := range t.c.nodes {
-				n.slowBy(blockTime)
-			}
-			for block := 0; len(t.venue.tradesBy(t.c.head)) == 0; block++ {
-				if t.change(renew); block == 8 {
-					t.c.price = twinTrigger
-				}
-				client, _ := t.tradedIn()
-				require(client == 0 || t.c.head.Number < client+twinLag, "the client's stop traded in block %d, and the run has not:%s", client, lazy(t.describe))
-			}
-		})
+		playTwins(t, "dust", isGuarded, dust(wholeIntent))
 	}
+}
+
+func TestOpenBug864AStopWithNoIntentWhoseCallChangesInEveryBlockTrades(t *testing.T) {
+	knownbug.Expect(t, 864, "the run has not")
+	playTwins(t, "dust", false, dust(noIntent))
 }

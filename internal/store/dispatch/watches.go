@@ -233,11 +233,11 @@ func (l *Leader) hearAnswer(w *watchState, a *wire.Answer, report *wire.Resolved
 }
 
 // outrunsCheck reports whether a new version must wait for the end of its run's check. It does if the last one was short,
-// and it changes no condition or intent. Otherwise dust in every block would put a trade off for ever. See journal/bug-864-dust-puts-off-a-liquidation.md.
+// and it asks for the same trade. Otherwise dust in every block would put a trade off for ever. See journal/bug-864-dust-puts-off-a-liquidation.md.
 func (l *Leader) outrunsCheck(w *watchState, record *subject.Record, a *wire.Answer) bool {
 	run, renewedAt := record.RunOf(record.Version), w.lastHeard(a.Subject).renewedAt
 	return run != nil && record.State == order.Armed && run.Intent == a.Intent && w.applying[a.Subject] == 0 &&
-		renewedAt != 0 && l.now.Monotonic-renewedAt < shortVersion && l.schedule.ChecksSameConditions(run.ID, a.Spec)
+		renewedAt != 0 && l.now.Monotonic-renewedAt < shortVersion && l.schedule.ChecksSameTrade(run.ID, a.Spec, a.Intent != common.Hash{})
 }
 
 // completeAnswer gives an order its present meaning, and the answer its digest. Builds may differ in that, so the log carries it.

@@ -31,6 +31,8 @@ func TestOnlyAQuickSecondVersionWithTheSameConditionsWaitsForItsRunsCheck(t *tes
 		"a late second": {edit: same, after: 2 * time.Second},
 		"closed":        {edit: func(a *wire.Answer) { *a = nothing }},
 		"an intent":     {edit: func(a *wire.Answer) { a.Intent = common.Hash{1} }},
+		"another call":  {edit: func(a *wire.Answer) { a.Spec.Call.Data = append([]byte{1}, a.Spec.Call.Data...) }},
+		"a later start": {edit: func(a *wire.Answer) { a.Spec.NotBefore = 1 << 62 }},
 		"a condition":   {edit: func(a *wire.Answer) { a.Spec.Preconditions = []order.Condition{{Probe: oracle, Op: order.Eq}} }},
 	} {
 		s := newWatchedShard(t)

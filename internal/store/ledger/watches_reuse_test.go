@@ -99,6 +99,26 @@ func TestAGuardedRunOutlastsItsNoopsAndIsPacedAfterThree(t *testing.T) {
 	}
 }
 
+func TestANewVersionHasAllItsMaxFeeOnceTheOldOnesTriesAreFinal(t *testing.T) {
+	runWatched(t, func(r *guardRig) {
+		limited := func(s *order.Spec) { s.Guarded, s.MaxFee[0] = true, 1<<62 }
+		r.answer(owes(1, 0, "", limited))
+		r.fate = func(string) contracts.Outcome { return contracts.Reverted }
+		r.carry(laneA, runKey(1, 1))
+		r.include(laneA)
+		r.answer(owes(1, 1, "", limited))
+		if o := r.Order(runKey(1, 1)); o.Ended() || o.Unspent().Eq(&o.Spec.MaxFee) {
+			r.Fatalf("beside its open try the run is %+v", o)
+		}
+		r.finalize()
+		r.answer(owes(1, 1, "", limited))
+		r.expectSubject(1, order.Armed, 2)
+		if o := r.Order(runKey(1, 2)); !r.Order(runKey(1, 1)).Ended() || !o.Unspent().Eq(&o.Spec.MaxFee) {
+			r.Fatalf("its next run is %+v", o)
+		}
+	})
+}
+
 func TestAGuardedRunThatFailsItsCheckBesideAnOpenTryGoesAgain(t *testing.T) {
 	runWatched(t, func(r *guardRig) {
 		r.answer(owes(1, 0, "", underGuard))

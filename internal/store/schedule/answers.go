@@ -129,10 +129,17 @@ func (s *Scheduler) RunQueued(id order.ID, now Clock) {
 	}
 }
 
-// ChecksSameConditions reports whether a lane is checking an order just now, and other terms would bring it no new condition.
-func (s *Scheduler) ChecksSameConditions(id order.ID, terms *order.Spec) bool {
+// ChecksSameTrade reports whether a lane is checking an order just now, and other terms would neither forbid nor change what it may sign.
+// Under one intent, another call is the same trade.
+func (s *Scheduler) ChecksSameTrade(id order.ID, terms *order.Spec, sameIntent bool) bool {
 	t := s.tickets[id]
-	return t != nil && t.state == inHand && sameConditions(t.order.Spec, terms)
+	if t == nil || t.state != inHand {
+		return false
+	}
+	old := t.order.Spec
+	lastsAsLong := terms.ExpiresAt == 0 || old.ExpiresAt != 0 && terms.ExpiresAt >= old.ExpiresAt
+	sameCall := terms.Call.Equal(old.Call) && terms.GasLimit == old.GasLimit && terms.MaxFee == old.MaxFee && slices.Equal(slices.Collect(terms.Feeds()), slices.Collect(old.Feeds()))
+	return sameConditions(old, terms) && terms.NotBefore <= old.NotBefore && lastsAsLong && (sameIntent || sameCall)
 }
 
 // sleepsForAnswer reports whether it has put a ticket to sleep for that.

@@ -205,6 +205,7 @@ func (p *Plan) owe(on Occasion, world World) {
 		r.show(order.Traded, "the resolver still owes a version that has traded")
 		return
 	}
+	p.cancelFirst(world, func(run Run) bool { return run.hasPaidForAnother(world.Run(run.ID)) })
 	run := r.runFor(on, world)
 	if run == nil {
 		p.create(on, world)
@@ -273,7 +274,10 @@ func (p *Plan) Submitted(status wire.Status, o *order.Order) {
 		r.Open = append(r.Open, Run{ID: o.ID, Version: r.Version, Terms: r.Terms, Intent: p.intent})
 	default:
 		run := r.run(p.Run.ID)
-		*run = Run{ID: run.ID, Version: r.Version, Terms: r.Terms, Intent: p.intent, Revision: o.NewestSpec().Revision, Reverts: run.Reverts}
+		if run.Version != r.Version {
+			run.VersionFrom = o.NewestSpec().Revision
+		}
+		*run = Run{ID: run.ID, Version: r.Version, Terms: r.Terms, Intent: p.intent, Revision: o.NewestSpec().Revision, Reverts: run.Reverts, VersionFrom: run.VersionFrom}
 		if p.revives {
 			r.Failures, r.EndedAt = r.Failures+1, p.now
 		}

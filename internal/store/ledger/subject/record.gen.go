@@ -247,8 +247,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -281,6 +281,7 @@ func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Reverts)
+	o = msgp.AppendUint64(o, z.VersionFrom)
 	return
 }
 
@@ -357,6 +358,14 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.VersionFrom, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "VersionFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -371,7 +380,7 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Run) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + (*packedHash)(&z.Version).Msgsize() + (*packedHash)(&z.Terms).Msgsize() + msgp.Uint64Size + z.Left.Msgsize() + z.Disowned.Msgsize() + (*packedHash)(&z.Intent).Msgsize() + msgp.IntSize
+	s = 1 + z.ID.Msgsize() + (*packedHash)(&z.Version).Msgsize() + (*packedHash)(&z.Terms).Msgsize() + msgp.Uint64Size + z.Left.Msgsize() + z.Disowned.Msgsize() + (*packedHash)(&z.Intent).Msgsize() + msgp.IntSize + msgp.Uint64Size
 	return
 }
 

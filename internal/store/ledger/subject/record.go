@@ -55,6 +55,8 @@ type Run struct {
 	Intent common.Hash
 	// Reverts is how many of its own the record has counted. It is zero before version 9.
 	Reverts int
+	// VersionFrom is the revision with which it took its Version. It is zero before version 9.
+	VersionFrom uint64
 }
 
 // Arms reports whether an order is owed by the last answer, which was given to a generation of its watch. Only the call that it has signed

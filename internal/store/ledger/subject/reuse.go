@@ -45,6 +45,13 @@ func isSpent(o *order.Order) bool {
 	return !o.HasSlot() && o.Hold == 0 && (o.Failure != nil || o.Spec.Guarded && o.Spec.RetryReverts == 0)
 }
 
+// hasPaidForAnother reports whether another version's tries have spent some of a run's max_fee. Once those are final, a new run has all of it.
+func (run *Run) hasPaidForAnother(o *order.Order) bool {
+	return !o.Spec.MaxFee.IsZero() && o.Hold == 0 && !o.HasUndoneTry() && slices.ContainsFunc(o.Tries, func(try order.Try) bool {
+		return try.Revision < run.VersionFrom && !try.Spent().IsZero()
+	})
+}
+
 // runFor returns the open run that is to make an answer's trade, or nil.
 func (r *Record) runFor(on Occasion, world World) *Run {
 	if !keepsRuns(world) {
