@@ -21,3 +21,5 @@ The third reading made a subject be resolved twice more often, when a second end
 **What is left.** The third reading is the follower's, and starts again from the cursor after a failover. Logs that every endpoint hides for good are never found, nor are those of a reply that is cut at another count.
 
 **Tests.** `TestOldLogsThatOnlyTheSlowestEndpointHasAreFound`, `TestLogsThatEveryEndpointShowsLateAreFound` and `TestNoAnswerToALargeSearchStopsAWatchOrLosesASubject`.
+
+**A fault of this fix.** A second tester, a model, placed exactly 50 stops in one block, behind endpoints without `eth_getBlockReceipts`. The search was doubted, the receipts were refused, and the two were repeated 800 times a second for ever. A round count now stands once the block's receipts have failed. `TestABlockWithARoundNumberOfLogsStopsNoEndpointThatLacksReceipts`.

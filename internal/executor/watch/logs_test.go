@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -152,5 +153,23 @@ func TestALogNeedFitOnlyOneLayoutOfItsEvent(t *testing.T) {
 	both.Events = []order.WatchedEvent{{Topic: changed, Topics: 1, Subject: []order.LogWord{{Word: 0}}}, definition.Events[0]}
 	if sample, err := watch.Preview(r, &both, nil, 1); errors.Is(err, watch.ErrMisdeclared) || len(sample.Answers) != 1 {
 		t.Errorf("got %+v, %v", sample, err)
+	}
+}
+
+func TestABlockWithARoundNumberOfLogsStopsNoEndpointThatLacksReceipts(t *testing.T) {
+	for _, count := range []uint64{50, 64} {
+		r := newRig(t, 1)
+		for _, n := range r.nodes {
+			n.pruned = math.MaxUint64
+		}
+		r.run(time.Second)
+		r.mine(ids(1, count)...)
+		r.run(time.Second)
+		r.mine(1000)
+		r.run(time.Second)
+		r.expectPresent()
+		if r.run(20 * time.Second); r.next+25 < r.final || r.nodes[0].logCalls > 200 {
+			t.Errorf("after %d calls the final block is %d, and the watch is at %+v", r.nodes[0].logCalls, r.final, r.last)
+		}
 	}
 }

@@ -75,14 +75,14 @@ func (p *pace) failed(filter *chain.LogFilter, err error, now time.Duration) tim
 // answered reports whether a reply is whole, and how long to rest if it is. One that stops at a round number may not be.
 // That teaches the stride nothing, since one whole reply in fifty does so too.
 func (p *pace) answered(filter *chain.LogFilter, logs int, now time.Duration) (rest time.Duration, whole bool) {
-	span := int(filter.To - filter.From + 1)
+	span, lackedReceipts := int(filter.To-filter.From+1), p.misses > 0
 	isRound := logs >= leastCap && (logs%leastCap == 0 || bits.OnesCount(uint(logs)) == 1)
 	if p.failures, p.misses = 0, 0; filter.ByReceipts && logs < leastCap {
 		return p.rest(), true // Its size was not why the search failed, and a whole chain's receipts would be dear.
 	}
 	p.refusals = 0
 	switch {
-	case filter.ByReceipts:
+	case filter.ByReceipts, isRound && lackedReceipts: // There is no better answer to be had.
 	case !isRound:
 		p.stride.took(span, now)
 	case span == 1:
