@@ -19,7 +19,9 @@ type lifts struct {
 	// made are the lifts that have been granted, and standing the suspensions as of the last entry, with those that still cancel.
 	made     []wire.Lift
 	standing []*order.Suspension
-	// stopped have been queued, blocked or signed, and suspended ever since. touched have been that, or held, under some suspension since their chain last had none.
+	// at is the time of the last entry.
+	at order.Time
+	// stopped have been due or signed, and suspended ever since. touched have been that under some suspension since their chain last had none.
 	stopped, touched map[*record]bool
 	// doomed are the stopped ones that a lift has covered, with the entry that set its suspension. forfeit are the touched ones.
 	doomed  map[*record]uint64
@@ -35,9 +37,10 @@ func anyCovers(suspensions []*order.Suspension, o *order.Order) bool {
 	return slices.ContainsFunc(suspensions, func(s *order.Suspension) bool { return scopeOf(s).covers(o) })
 }
 
-// isStopped takes a suspended order.
-func isStopped(o *order.Order) bool {
-	return o.State == order.Queued || o.Blocked() || o.HasSlot() && !o.Ended() && !o.IsCarrier() && !o.FillsFence()
+// isStopped takes a suspended order. Of one that is held, only its terms show that it would be queued.
+func (l *lifts) isStopped(o *order.Order) bool {
+	held := o.Hold != 0 && o.Spec.Trigger == nil && o.Spec.After == "" && o.Spec.NotBefore <= l.at
+	return !o.Ended() && (o.State == order.Queued || o.Blocked() || held || o.HasSlot() && !o.IsCarrier() && !o.FillsFence())
 }
 
 // noteLift takes a lift that was granted, before its entry's changes.
@@ -53,8 +56,9 @@ func (k *checker) noteLift(lift *wire.Lift) {
 }
 
 // auditLifts takes an entry whose changes have been audited. earlier is how many lifts had been made before it.
-func (k *checker) auditLifts(state *ledger.Ledger, changes []ledger.Change, earlier int) {
+func (k *checker) auditLifts(state *ledger.Ledger, changes []ledger.Change, earlier int, at order.Time) {
 	l, now := &k.lifts, state.Suspensions()
+	l.at = at
 	if l.stopped == nil {
 		l.stopped, l.touched, l.doomed, l.forfeit = map[*record]bool{}, map[*record]bool{}, map[*record]uint64{}, map[*record]bool{}
 	}
@@ -88,7 +92,7 @@ func (k *checker) auditLifts(state *ledger.Ledger, changes []ledger.Change, earl
 		k.requireCancelled(now)
 	}
 	for _, r := range changed {
-		if o := r.order(); o != nil && isStopped(o) && anyCovers(now, o) && !r.isTopUp() {
+		if o := r.order(); o != nil && l.isStopped(o) && anyCovers(now, o) && !r.isTopUp() {
 			l.stopped[r], l.touched[r] = true, true
 		} else if o != nil {
 			l.look(r, o, either)
@@ -100,7 +104,7 @@ func (k *checker) auditLifts(state *ledger.Ledger, changes []ledger.Change, earl
 // look takes a version of an order, and the suspensions that may have been in force with it.
 func (l *lifts) look(r *record, o *order.Order, suspensions []*order.Suspension) {
 	covered := anyCovers(suspensions, o)
-	if covered && (o.State == order.Queued || o.Blocked() || o.Hold != 0 && o.Spec.Trigger == nil || o.HasSlot() && !o.Ended()) {
+	if covered && l.isStopped(o) {
 		l.touched[r] = true
 	}
 	if o.Ended() || !covered {
@@ -123,6 +127,9 @@ func (l *lifts) stand(now []*order.Suspension) {
 // condemn fixes what a lift must cancel, and what it may.
 func (k *checker) condemn(s *order.Suspension) {
 	for _, r := range k.records {
+		if o := r.order(); o != nil && o.Hold != 0 && k.lifts.isStopped(o) && scopeOf(s).covers(o) && !r.isTopUp() { // Its time may have come with no change.
+			k.lifts.stopped[r], k.lifts.touched[r] = true, true
+		}
 		if !k.lifts.touched[r] || !scopeOf(s).covers(r.order()) || strings.HasPrefix(r.key, "{kestrel-watch") {
 			continue
 		}

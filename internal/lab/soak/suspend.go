@@ -51,11 +51,29 @@ func (r *run) suspend(d dice, cancels bool, meanwhile func()) {
 		}
 		return err
 	})
+	if cancels && s.Prefix != "" {
+		s.Due = r.listDue(&s)
+	}
 	s.Must.To = now()
 	r.await("a lift", func(ctx context.Context) error { return second(r.api.Lift(ctx, lift)) })
 	s.May.To = now()
 	r.logf("  lifted: %s", describe(lift))
 	r.locked(func() { r.record.Suspensions = append(r.record.Suspensions, s) })
+}
+
+// listDue returns what it could read in time, since any part of the list binds the lift.
+func (r *run) listDue(s *Suspension) (due []int) {
+	ctx, cancel := context.WithTimeout(r.ctx, 2*time.Second)
+	defer cancel()
+	for o, err := range r.api.List(ctx, client.Filter{Prefix: s.Prefix}) {
+		if err != nil {
+			break
+		}
+		if n, _, ours := parseKey(o.Key); ours && o.ChainID == s.ChainID && o.State != client.Waiting {
+			due = append(due, n)
+		}
+	}
+	return due
 }
 
 func (r *run) listed(ctx context.Context, name string) (*client.Suspension, error) {

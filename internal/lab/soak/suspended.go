@@ -13,8 +13,10 @@ type Suspension struct {
 	Prefix string
 	// Must lasts from the reply that set it until the request to lift it, and May from its request until the lift's reply.
 	Must, May Span
-	// Cancels means that its lift cancelled the orders that would have gone.
+	// Cancels means that its lift cancelled the orders that had been due.
 	Cancels bool
+	// Due are the numbers of some orders that were listed as queued or signed under it.
+	Due []int
 }
 
 // suspensionsOf returns those that cover an order, or a watch's runs if that is nil.
@@ -42,6 +44,11 @@ func (c *court) judgeSuspended(o *Order) {
 		c.fails(o, "signed_suspended", "it has %d transactions%s", len(calls), c.where(c.stories[o.N]))
 	}
 	for _, s := range covering {
+		wasDue := slices.Contains(s.Due, o.N) || o.Kind == plain && o.Accepted != 0 && o.Accepted < s.Must.To
+		if s.Cancels && wasDue && slices.ContainsFunc(calls, func(t *tx) bool { return c.signed[t.slot] > s.Must.To+int64(clockSlack) }) {
+			c.fails(o, "ran_after_cancel", "it was due under a suspension, and got a try after its lift at %s", clock(s.Must.To))
+			continue
+		}
 		if o.Born < s.Must.From || o.Accepted == 0 || o.Accepted > s.Must.To {
 			continue
 		}

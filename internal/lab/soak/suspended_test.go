@@ -11,12 +11,18 @@ import (
 
 // suspend covers a prefix from second 0 on. Its lift is asked for in some second, and answered in the next.
 func (w *world) suspend(prefix string, lifted int, cancels bool) {
-	w.Suspensions = append(w.Suspensions, Suspension{w.chain.ID, prefix, Span{at(0), at(lifted)}, Span{at(0), at(lifted + 1)}, cancels})
+	w.Suspensions = append(w.Suspensions, Suspension{w.chain.ID, prefix, Span{at(0), at(lifted)}, Span{at(0), at(lifted + 1)}, cancels, nil})
 }
 
 func TestTheJudgeOfSuspensionsAndOfANewGuard(t *testing.T) {
 	const ours, others = "{soak-0", "{soak-1"
 	signIn := func(w *world, second int) { w.sign(w.order(plain, ended("", 115)), 0, second, second+1) }
+	fireAndSign := func(w *world) int {
+		w.move(11, low, high)
+		o := w.order(stop, ended("", 115))
+		w.sign(o, 0, 11, 12)
+		return o.N
+	}
 	moveGuard := func(w *world, second int) {
 		m := memberOf(w.order(plain, End{Reason: "precondition_failed", Rearmed: true, Seen: at(6)}, End{Try: 1, Seen: at(30)}))
 		w.carry(m, 5, carried.ConditionFalse)
@@ -41,6 +47,11 @@ func TestTheJudgeOfSuspensionsAndOfANewGuard(t *testing.T) {
 		{"cancelled before it", "untrue_reason", func(w *world) { w.suspend(ours, 9, true); w.order(plain, ended("cancelled", 8)) }},
 		{"cancelled by a release", "untrue_reason", func(w *world) { w.suspend(ours, 9, false); w.order(plain, ended("cancelled", 10)) }},
 		{"released by a cancellation", "ran_after_cancel", func(w *world) { w.suspend(ours, 9, true); signIn(w, 10) }},
+		{"a stop that first fires after it", "", func(w *world) { w.suspend(ours, 9, true); fireAndSign(w) }},
+		{"one that was queued under it", "ran_after_cancel", func(w *world) {
+			w.suspend(ours, 9, true)
+			w.Suspensions[0].Due = []int{fireAndSign(w)}
+		}},
 		{"a run after the lift", "", func(w *world) { w.suspend("", 9, true); w.fall(2350); w.execute(10, true) }},
 		{"a run before it", "signed_suspended", func(w *world) { w.suspend("", 9, true); w.fall(2350); w.execute(8, true) }},
 		{"a new guard, once the old one's try is final", "", func(w *world) { moveGuard(w, 9) }},
