@@ -37,6 +37,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 | The rules of version 7 | [Finish what is signed first](finish-first.md), [which tries are charged](blame.md), [an order is the sum of its tries](the-sum-of-tries.md), [one story on every route](routes-compared.md), [one endpoint's word](one-endpoints-word.md), [the provider against a wallet](provider-against-a-wallet.md), [the judges without their excuses](judges-without-excuses.md), [their second reading](judges-read-again.md), [the wall clock](wall-clock.md), [its second reading](wall-clock-read-again.md), [the mixes of faults](mixes.md), [how much a full chain takes](uptake.md), [where a charged call goes](suspects.md), [bumps beside slow endpoints](bumps-beside-slow-endpoints.md), [every wait ends](every-wait-ends.md), [no block from before the order](blocks-since-an-order.md), [the fence after a restart](restart-fence.md), [fuzzing the ledger](odd-logs.md), [promises that the manual contradicted](promises-settled.md), [the testers and the cost](version-7-checks.md), [a rule for reruns](rerun-rule.md) |
 | Checks of version 7 | [The caveats of version 6's manual](caveats.md), [CI on a busy host](ci-on-a-busy-host.md), [a fence within its lane's means](fence-within-means.md), [the judges, read a third time](judges-read-a-third-time.md) and [a fourth](judges-read-a-fourth-time.md), [what Kestrel assumes of providers, checked](providers-checked.md), [suspicions and their verdicts](suspicions.md), [the audit's rule for a stop that has unfired](unfired-stops-in-the-audit.md), [urgent orders through faults, and bugs 204 and 205](urgent-orders-through-faults.md) |
 | Version 8 | [Its formats](version-8.md), [watches in the ledger](watches-in-the-ledger.md), [suspensions](suspensions.md), [an order's story](an-orders-story.md), [changes through the page](page-that-acts.md), [watching a chain](watching-a-chain.md), [watches in a cascade](watches-in-a-cascade.md), [a job runs once](job-runs-once.md), [a used key does not start unasked](used-keys.md), [what the guard requires](guard-requirements.md), [the second guard, since deleted](second-guard.md), [a cascade bound by its providers' gas](provider-gas.md), [where a check's gas goes](gas-of-a-check.md), [a venue's word that it reverts without gas](declared-reverts.md), [halving what is refused or ignored](halving.md), [one member's trouble](one-members-trouble.md), [pacing carriers](pacing-carriers.md), [faults at the peak](faults-at-the-peak.md), [after an outage](after-an-outage.md), [learnt quotas](learnt-quotas.md), [blocked stops](blocked-stops.md), [benchmarks of orders as users send them](honest-benchmarks.md), [its judges, read by another](judges-read-for-version-8.md), [the cascade's figures](cascade-figures.md), [CI side by side](ci-side-by-side.md), [tests that failed by timing](racy-tests.md), [its promises, checked from outside](version-8-promises.md), [what has been checked](version-8-checks.md) |
+| Version 9 | [Its formats](version-9.md), [a lift rests on no check](a-lift-rests-on-no-check.md), [one run until a trade](one-run-until-a-trade.md), [changes that repeat or skip trades](changes-that-repeat-or-skip.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the store's layers](store-layers.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [those of version 6's release](release-6-figures.md), [those of version 8's](version-8-figures.md), [those of the other interfaces](interface-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [Aave behind quotas](published-behind-quotas.md), [the other cases before the release](release-6-survey.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [where the time goes](where-the-time-goes.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |
 
@@ -476,27 +477,131 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [664](bug-664-few-keys-one-carrier-each.md) | With few keys, each lane sent one carrier at a time |
 | [665](bug-665-an-urgent-stop-fires-last.md) | An urgent stop waited for a large move's others to fire |
 | [666](bug-666-a-listing-deposes-the-leader.md) | A listing deposed the leader, just after a large cascade had become final |
-| [692](bug-692-logs-of-a-replaced-final-block.md) | A watch never read the logs that replaced final blocks |
 | [686](bug-686-runs-were-not-counted.md) | A suspension's counts left out a watch's runs |
 | [687](bug-687-a-suspension-of-nothing.md) | A suspension that could match nothing was accepted |
+| [692](bug-692-logs-of-a-replaced-final-block.md) | A watch never read the logs that replaced final blocks |
 | [708](bug-708-unread-archive.md) | Nothing read the archive back |
 | [709, 710](bug-709-a-recovery-moves-a-trade.md) | A restore changed the archive's accounts |
 | [711](bug-711-a-short-archive.md) | The archive could lose shrunk orders unnoticed |
 | [716 to 719, 722, 723](bug-716-stories-that-named-a-wrong-cause.md) | An order's story named a wrong cause, or none |
+| [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |
 | [724](bug-724-a-deadline-that-moves.md) | A deadline that moves left a watch's subject unarmed |
 | [725](bug-725-a-resolver-just-deployed.md) | A resolver that had just been deployed was refused |
 | [726](bug-726-an-unknown-answer-stood-for-a-round.md) | A resolver's unknown answer stood for a whole round |
 | [732](bug-732-a-run-alone-that-fails.md) | A run alone that failed was taken as a measure |
 | [733](bug-733-a-limit-never-tried-alone.md) | A member's limit is never tried alone |
 | [734](bug-734-cheaper-and-dearer-at-once.md) | One member ahead spares work, and another adds some |
-| [817](bug-817-made-dearer-by-one-ahead.md) | A declared member that one ahead made dearer lost a try |
-| [824](bug-824-warming-disagrees.md) | Honest endpoints disagreed on the run that warms |
-| [751](bug-751-other-mixes-of-members.md) | One member ahead makes work, and the one that clears it is skipped |
-| [720, 721](bug-720-a-takeover-that-trades-twice.md) | The guide to taking over from another keeper made trades twice |
 | [746 to 748](bug-746-half-a-copy-founds-a-shard.md) | A store with half a copy brought its shard back empty, beside a sound backup |
 | [750, 764 to 766, 815, 816](bug-750-a-suspension-comes-back.md) | A suspension came back after its lift, and other delayed commands undid later ones |
-| [823](bug-823-an-election-forgets-the-wait.md) | After an election, a declared member that one ahead makes dearer loses a try |
+| [751](bug-751-other-mixes-of-members.md) | One member ahead makes work, and the one that clears it is skipped |
 | [770](bug-770-where-a-quota-went.md) | The plain soak fell behind its quotas |
 | [771](bug-771-a-lifted-quota.md) | A quota that is lifted in a backlog is outgrown slowly |
 | [772](bug-772-plain-orders-outrun-three-quotas.md) | Without gas limits, the plain soak needs more than its quotas |
 | [778](bug-778-disputed-noops-of-stops.md) | The judges dispute the time or the reason of some stops' no-ops |
+| [817](bug-817-made-dearer-by-one-ahead.md) | A declared member that one ahead made dearer lost a try |
+| [823](bug-823-an-election-forgets-the-wait.md) | After an election, a declared member that one ahead makes dearer loses a try |
+| [824](bug-824-warming-disagrees.md) | Honest endpoints disagreed on the run that warms |
+| [830](bug-830-an-entry-that-outgrew-the-log.md) | Failed `exclusive` orders stopped their shard for good |
+| [831](bug-831-guarded-stops-kept-their-room.md) | Guarded stops never gave back their room for trigger calls |
+| [832](bug-832-a-new-leader-and-a-long-queue.md) | Beside a long queue, an election took the shard down |
+| [833](bug-833-backup-beside-a-stale-store.md) | A backup that had fallen behind stopped beside one cut-off store |
+| [834](bug-834-far-stores-unheard.md) | The backup never heard distant stores |
+| [835](bug-835-a-slow-link.md) | Over a slow link, one burst stopped the backup |
+| [836](bug-836-a-bucket-that-lists-late.md) | No base was written to a bucket that lists late |
+| [837](bug-837-a-replay-stops-at-a-watchs-run.md) | A replay stopped at a watch's failed run, so the client's stops stayed lost |
+| [838](bug-838-a-misjudged-order-trades-twice.md) | `lift --cancel` released orders that a sift misjudged |
+| [839](bug-839-never-sifted-again.md) | A trigger that reverted for a moment ended a stop's rehearsal |
+| [840](bug-840-a-lift-believes-one-endpoint.md) | One wrong endpoint made `lift --cancel` release sound orders |
+| [841](bug-841-a-recovery-saves-an-order-from-a-lift.md) | A recovery made `lift --cancel` spare orders |
+| [842](bug-842-a-lift-cancels-what-fires-after-it.md) | `lift --cancel` cancelled stops that fired after it had returned |
+| [843](bug-843-an-endpoint-seconds-itself.md) | With two endpoints, one seconded its own pass |
+| [844](bug-844-a-lift-that-did-nothing.md) | A lift that did nothing was reported as a success |
+| [845](bug-845-an-endpoints-error-fails-a-step.md) | An endpoint's quota error was saved as a step's failure |
+| [846](bug-846-a-step-without-the-one-before.md) | A step sold although a reorg had failed the step that bought |
+| [847](bug-847-a-step-named-undefined.md) | Three steps named `pay_undefined` reported success, and one was paid |
+| [848](bug-848-another-subject-trades-again.md) | Another `--subject` traded every version again |
+| [849](bug-849-a-sift-without-its-update.md) | A sift left out a guarded stop's update call |
+| [850](bug-850-a-false-head-strands-woken-stops.md) | One endpoint's false head stranded woken stops |
+| [851](bug-851-a-false-head-deafens-blocked-stops.md) | After a false head, blocked stops no longer saw their condition turn true |
+| [852](bug-852-stops-give-way-to-each-other.md) | Plain stops that revert slept in the queue |
+| [853](bug-853-a-revert-in-a-spike.md) | One revert in a fee spike ended a stop |
+| [854](bug-854-one-block-stops-a-watch.md) | One call that emitted 10,001 logs stopped a watch for good |
+| [855](bug-855-a-wick-kills-a-guarded-run.md) | One wick left a guarded run dead until finality |
+| [856](bug-856-runs-stay-held.md) | After a large restore, runs stayed held |
+| [857](bug-857-the-last-watches-starve.md) | With many watches and a distant leader, the last never traded |
+| [858](bug-858-versions-that-start-again.md) | After a new deployment, subjects stayed `traded` |
+| [859](bug-859-a-change-drops-events.md) | A change dropped events without a word |
+| [860](bug-860-a-mended-allow-list.md) | A mended allow list left runs cancelled for five minutes |
+| [861](bug-861-an-answer-from-a-lost-block.md) | An answer from a lost block cancelled a run |
+| [862](bug-862-an-outdated-guarded-run.md) | An outdated guarded run had no successor until finality |
+| [863](bug-863-a-skip-holds-up-the-next-version.md) | A skip held up the next version until finality |
+| [864](bug-864-dust-puts-off-a-liquidation.md) | Dust in every block put off a liquidation |
+| [865](bug-865-an-election-restarts-the-round.md) | Each election began the slow round again |
+| [866](bug-866-crowded-after-room-has-come.md) | A subject stayed `crowded` after room had come |
+| [867](bug-867-an-expiry-on-an-idle-chain.md) | On an idle chain, a moving expiry left a subject `invalid` |
+| [868](bug-868-a-half-filled-order.md) | An answer that owed nothing was `unresolved` |
+| [869](bug-869-odd-replies-stop-a-watch.md) | A reply that broke off, a null, or one odd log stopped a watch |
+| [870](bug-870-one-endpoint-fails-a-preview.md) | One endpoint that hung kept a watch from being added |
+| [871](bug-871-two-layouts-of-an-event.md) | Two layouts of one event could not both be declared |
+| [872](bug-872-pruned-endpoints-are-asked-for-ever.md) | Pruned endpoints were asked 25 times a second for ever |
+| [873](bug-873-logs-that-a-quorum-leaves-out.md) | Subjects were missed if two endpoints left logs out, and said nothing |
+| [874](bug-874-dust-fills-every-watchs-room.md) | Dust could fill every watch's room |
+| [875](bug-875-a-ghost-on-the-old-chain.md) | A blocked stop that moved to another chain left a ghost |
+| [876](bug-876-a-gated-stop-never-rests.md) | A stop that a precondition blocked never rested again |
+| [877](bug-877-sifts-too-dear-for-their-time.md) | Sifts of dear stops never fitted their time |
+| [878](bug-878-one-keeper-among-many.md) | A blocked stop was sifted from keys that may not call |
+| [879](bug-879-a-reverting-view-is-read-late.md) | A precondition that reverts was read only every 2 s |
+| [880](bug-880-checks-that-outgrew-a-frame.md) | The checks of large blocked stops overflowed a frame |
+| [881](bug-881-a-crowd-behind-a-small-quota.md) | Behind a small quota, stops that revert stayed queued for minutes |
+| [882](bug-882-a-rehearsal-passes-a-failing-order.md) | A rehearsal passed an order that could never go |
+| [883](bug-883-a-report-of-other-passes.md) | `suspend report` listed an earlier suspension's passes, and closed subjects' runs |
+| [884](bug-884-a-report-forgets-shrunk-orders.md) | `suspend report` left out orders that had shrunk |
+| [885](bug-885-no-lift-while-a-shard-is-down.md) | No suspension could be lifted while a shard was down |
+| [886](bug-886-a-carrier-shrinks-under-an-open-order.md) | An open order's hash got 404 once its carrier had shrunk |
+| [887](bug-887-a-shrunk-step-blocks-a-rerun.md) | A shrunk `nonce_taken` try stopped every rerun at its step |
+| [888](bug-888-a-token-for-one-signer.md) | On two shards, a token for one signer can send nothing through the provider |
+| [889](bug-889-a-slow-copy.md) | A slow copy was thrown away too soon |
+| [890](bug-890-deleting-what-is-gone.md) | A 404 for a repeated deletion stopped pruning |
+| [891](bug-891-outages-that-stories-left-out.md) | A late stop's story said that it was on time |
+| [892](bug-892-what-the-page-said.md) | The page's timeline, dialogs and figures misled |
+| [893](bug-893-five-small-wrong-answers.md) | Five small wrong answers |
+| [894](bug-894-an-added-executors-certificate.md) | An added executor's certificate is not valid for its host |
+| [895](bug-895-a-retired-keys-old-balance.md) | `kestrel lanes` showed a retired key's old balance |
+| [896](bug-896-a-dropped-call-is-charged.md) | A call that nodes had dropped was charged a try |
+| [897](bug-897-urgent-orders-in-a-slow-check.md) | Normal orders pass urgent ones whose check is slow |
+| [898](bug-898-removing-a-delegation.md) | Removing a key's delegation fails an order as `nonce_taken` |
+| [899](bug-899-seeds-of-markets-and-relays.md) | Seeds of markets, and of storms behind relays, that fail |
+| [900](bug-900-a-retry-told-it-will-not-run.md) | A retry was told that its call would not run, while it ran |
+| [901](bug-901-a-twin-watch.md) | A twin watch traded every subject twice |
+| [902](bug-902-a-cut-download.md) | A download that broke off was taken for an empty file |
+| [903](bug-903-a-write-that-lands-late.md) | A write that landed late lost lines of the archive |
+| [904](bug-904-verify-passes-a-short-day.md) | `backup verify` passed an archive that lacked half of a day |
+| [905](bug-905-a-saved-failure-cancels-another-runs-order.md) | One run's saved failure cancelled another run's order, and ended the step for good |
+| [906](bug-906-an-early-noop-with-no-cause.md) | A carrier got a no-op, though it was not stuck and no member was stopped |
+| [907](bug-907-traded-with-no-trade.md) | After a final block's reorg, a subject stayed `traded` with no trade |
+| [908](bug-908-metrics-behind-other-proxies.md) | `/metrics` answered an outside caller whom a proxy named in `Forwarded` or `X-Real-IP` |
+| [940](bug-940-a-trade-moves-its-day.md) | A recovery moved trades to another day of the archive |
+| [941](bug-941-a-deleted-day-takes-trades-along.md) | A deleted day took recovered trades out of the archive |
+| [942](bug-942-a-full-target-is-never-pruned.md) | A nearly full target stopped the backup for good |
+| [943](bug-943-failing-bases-are-silent.md) | Bases could fail for ever under `healthy` |
+| [944](bug-944-a-quiet-chain-stops-retention.md) | One quiet chain stopped retention for the whole shard |
+| [945](bug-945-a-restart-idles-the-base.md) | Restarting one store idled a long base |
+| [946](bug-946-a-listing-out-of-order.md) | `verify` called a whole backup damaged, on a bucket that lists out of order |
+| [947](bug-947-a-late-deletion-of-a-mark.md) | A late deletion of a mark let a late write lose lines |
+| [950](bug-950-signed-on-a-false-head.md) | A call that was signed during a false head could block its lane for hours |
+| [951](bug-951-blocked-stops-keep-a-blind-follower.md) | One dead adapter beside the follower stranded blocked stops |
+| [952](bug-952-a-frozen-adapter.md) | One frozen adapter beside the follower silenced plain stops |
+| [953](bug-953-an-election-during-a-false-head.md) | After an election, one endpoint's false head stopped its chain |
+| [960](bug-960-a-lift-across-the-upgrade.md) | A lift misjudged the time before the upgrade |
+| [962](bug-962-signed-anew-after-a-lift.md) | An order was signed anew after `lift --cancel` |
+| [963](bug-963-early-orders-starve-rehearsals.md) | Orders that awaited their block starved other rehearsals |
+| [970](bug-970-a-false-head-stops-every-watch.md) | One endpoint's false head stopped every watch |
+| [980](bug-980-a-mixed-line-crawls.md) | Behind distant relays, a line of calls and no-ops took a round trip for each |
+| [981](bug-981-the-treasury-never-resumes.md) | After a long outage of its key, the treasury never paid again |
+| [982](bug-982-a-slow-signer-is-kept.md) | A signer with a slow key store was never passed over |
+| [983](bug-983-signed-beyond-a-relays-quota.md) | A burst was signed beyond the relays' quota, and its no-ops queued for that too |
+| [984](bug-984-an-incident-uses-up-the-cap.md) | Relays that mined nothing used up the treasury's cap for a day |
+| [985](bug-985-one-slow-block-for-the-sound-relay.md) | With 12 s blocks, a sound relay beside a dead one got only one block for a call |
+| [994](bug-994-a-follower-with-one-endpoint.md) | A follower that loses one of two endpoints stalls its chain |
+| [995](bug-995-a-rest-while-the-time-is-disputed.md) | A skipped stop sleeps for as long as the time is disputed |
+| [996](bug-996-a-carriers-price-that-does-not-last.md) | Guarded orders are signed with a price that cannot last to the next block |

@@ -1,0 +1,20 @@
+# Version 9's formats
+
+**The problem.** This version only fixes bugs, and users should get those fixes as each node is replaced. So a fix waits for `kestrel upgrade` only if it changes how the ledger applies a command. The [rules of version 8](version-8.md#what-holds-for-all-of-them) still hold.
+
+| Fix | Stored | Rule |
+|---|---|---|
+| [A lift rests on no check](a-lift-rests-on-no-check.md) | `Rehearsal.DueIn`, `Suspension.LiftedIn`, `UnmarkedFrom` and `UnmarkedTo`, `meta.Lifts` | A lift takes what has been due, as of its own entry. |
+| [One run until a trade](one-run-until-a-trade.md) | `Run.Reverts`, `Run.VersionFrom` | A new version revises a run, and a guarded one retries. |
+| Bug 853, a revert in a spike | Nothing | A try that is signed from version 9 leaves another while any of `max_fee` is left for it. |
+| Bug 886, a carrier's hash | Nothing | A carrier shrinks after its members. |
+| Bug 891, an outage in a story | `LastRead` in a chain's record of following | A new leader knows since when triggers were unread. |
+
+No operation is new. The bounds on entries needed no version, since the leader cuts an operation before it is proposed. That is why a shard that version 8 has stopped comes back with one new store.
+
+## The fixtures of format 8
+
+They were recorded with the release's code, before any change. The constants were already whole.
+Seed 1095 of the 1,500 fails on that code, in the judge of a top-up after a restore. So the logs are of the first 1,092 seeds: 110 logs, which show 310 kinds of thing.
+
+`version.Oldest` is still 7, so this build does not refuse a node of version 7. Only an upgrade from version 8 is tested, and the manual offers no other.
