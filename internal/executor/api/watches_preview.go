@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// A preview resolves previewNewest subjects from the logs, and up to previewKnown of each shard's that are traded, closed and armed.
+	// A preview resolves previewNewest subjects from the logs, and up to previewKnown of each shard's in each state that may follow a trade.
 	previewNewest, previewKnown = 20, 250
 	// supposedAtOnce bounds the answers in one request.
 	supposedAtOnce = 50
@@ -43,7 +43,7 @@ func (e *examination) shown() []wire.Answer {
 
 // knownSubjects returns some of a watch's subjects that may have traded, and how many others are traded or closed.
 func (s *server) knownSubjects(x *exchange, p *proposal) (known []order.Subject, others int, refusal *client.Problem) {
-	for _, state := range []order.SubjectState{order.Traded, order.Closed, order.Armed} {
+	for _, state := range []order.SubjectState{order.Traded, order.Closed, order.Armed, order.Invalid, order.Unresolved} {
 		for i := 0; i < len(s.Store.Shards) && p.subjects[state] > 0; i++ {
 			if known, refusal = s.appendSubjects(known, x, s.Store.Shards[i], wire.WatchQuery{Name: p.Name, State: state, Limit: previewKnown}); refusal != nil {
 				return nil, 0, refusal

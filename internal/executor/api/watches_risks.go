@@ -94,6 +94,8 @@ func (e *examination) subjectsWhere(first int, chosen func(*wire.Answer) bool) (
 
 func owesOrder(a *wire.Answer) bool { return a.Kind == wire.OwesOrder }
 
+func isUnresolved(a *wire.Answer) bool { return a.Kind == wire.OwesUnknown }
+
 // plainRisks are those that the two definitions show, whatever is owed just now.
 func (p *proposal) plainRisks(e *examination) (risks []client.WatchRisk) {
 	if p.was == nil || p.isSaved {
@@ -144,6 +146,11 @@ func (s *server) answeredRisks(x *exchange, p *proposal, e *examination) (risks 
 	if subjects := e.subjectsWhere(0, func(a *wire.Answer) bool { return skips(a) && !isAsBefore(a) }); len(subjects) > 0 {
 		risks = append(risks, risk(client.RiskSkip, subjects, "it owes versions that have traded under this name, so they get no run"))
 	}
+	unread := e.subjectsWhere(0, func(a *wire.Answer) bool { return isUnresolved(a) && e.views[a.Subject].Runs > 0 })
+	if len(unread) > 0 && p.was != nil && p.was.Resolver != p.Resolver { // More gas, or time, may bring any answer, and nothing examines it then.
+		const detail = "its resolver leaves subjects unresolved that have had runs, so it may owe them %s; it may need more resolver_gas"
+		risks = append(risks, risk(client.RiskRepeat, unread, detail, "new versions"), risk(client.RiskSkip, unread, detail, "versions that have traded"))
+	}
 	reads.Wait()
 	return append(risks, slices.Concat(twins...)...)
 }
@@ -191,6 +198,12 @@ func (s *server) twinRisks(ctx context.Context, p *proposal, e *examination, riv
 	if err != nil {
 		return []client.WatchRisk{risk(client.RiskRepeat, nil, "the watch %s may keep the same calls, and its answers cannot be read: %v", rival.Name, err)}
 	}
+	unread := e.subjectsWhere(e.Known, isUnresolved)
+	for i := range theirs.Answers {
+		if b := &theirs.Answers[i]; isUnresolved(b) && len(common.Events) > 0 && !slices.Contains(unread, b.Subject) {
+			unread = append(unread, b.Subject)
+		}
+	}
 	kept := slices.DeleteFunc(theirs.Answers, func(b wire.Answer) bool { return !owesOrder(&b) })
 	twins := e.subjectsWhere(0, func(a *wire.Answer) bool {
 		return owesOrder(a) && slices.ContainsFunc(kept, func(b wire.Answer) bool {
@@ -201,6 +214,8 @@ func (s *server) twinRisks(ctx context.Context, p *proposal, e *examination, riv
 	switch {
 	case len(twins) > 0:
 		return []client.WatchRisk{risk(client.RiskRepeat, twins, "the watch %s already keeps these calls; to replace its resolver, change that watch", rival.Name)}
+	case len(unread) > 0:
+		return []client.WatchRisk{risk(client.RiskRepeat, unread, "the watch %s may keep the same calls, since one of the two leaves subjects unresolved; it may need more resolver_gas", rival.Name)}
 	case sharesSubjects && len(newest) > 0 && len(kept) == 0 && !slices.ContainsFunc(e.Answers, func(a wire.Answer) bool { return owesOrder(&a) }):
 		return []client.WatchRisk{risk(client.RiskRepeat, newest, "the watch %s has the same subjects, and none is owed now that would show their calls to differ", rival.Name)}
 	}

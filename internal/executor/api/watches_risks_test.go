@@ -21,6 +21,7 @@ import (
 var (
 	redeployed, recounting, renumbering = common.Address{3}, common.Address{4}, common.Address{5}
 	otherFunction, unreadable           = common.Address{6}, common.Address{7}
+	outOfGas                            = common.Address{8}
 )
 
 func riskRig(t *testing.T, saves *atomic.Int64) *rig {
@@ -35,6 +36,8 @@ func riskRig(t *testing.T, saves *atomic.Int64) *rig {
 				a.Version[31] = renumbered
 			case otherFunction:
 				a.Spec.Call.Data = []byte("fund 1")
+			case outOfGas:
+				a = wire.Answer{Subject: a.Subject, Kind: wire.OwesUnknown, Detail: "out of gas"}
 			case unreadable:
 				return watch.Sample{}, errors.New("no RPC endpoint has a recent block")
 			}
@@ -52,8 +55,8 @@ func riskRig(t *testing.T, saves *atomic.Int64) *rig {
 			return savedWatch(shard, request)
 		case request.Subjects != nil:
 			for _, a := range request.Subjects.Suppose {
-				view := wire.SubjectView{Subject: a.Subject, State: order.Armed, TradesAgain: a.Version[31] == renumbered}
-				if a.Version[31] == traded {
+				view := wire.SubjectView{Subject: a.Subject, State: order.Armed, Runs: 2, TradesAgain: a.Version[31] == renumbered}
+				if a.Kind == wire.OwesOrder && a.Version[31] == traded {
 					view.State = order.Traded
 				}
 				reply.Subjects = append(reply.Subjects, view)
@@ -88,6 +91,7 @@ func TestADefinitionThatWouldRepeatOrSkipTradesIsSavedOnlyWithThatRiskNamed(t *t
 		"other versions":         {func(d *client.WatchDefinition) { d.Resolver = renumbering }, client.RiskRepeat, "0x1"},
 		"a twin":                 {func(d *client.WatchDefinition) { d.Name, d.Resolver = "twin", redeployed }, client.RiskRepeat, "the watch loans"},
 		"a twin by another word": {func(d *client.WatchDefinition) { d.Name, d.Resolver, d.Subject = "twin", redeployed, []string{"user"} }, client.RiskRepeat, "the watch loans"},
+		"an unresolved twin":     {func(d *client.WatchDefinition) { d.Name, d.Resolver = "twin", outOfGas }, client.RiskRepeat, "the watch loans"},
 		"a dropped event":        {func(d *client.WatchDefinition) { d.Events = []string{repay} }, client.RiskSkip, "Borrow("},
 		"another venue":          {func(d *client.WatchDefinition) { d.Contract[1]++ }, client.RiskSkip, "another name"},
 		"versions from zero":     {func(d *client.WatchDefinition) { d.Resolver = recounting }, client.RiskSkip, "0x1"},
@@ -124,5 +128,14 @@ func TestAChangeThatCannotBeExaminedNeedsBothRisksNamed(t *testing.T) {
 	d.Resolver = unreadable
 	r.expect("POST /v1/watches/change?position=0&accept_risk=skip", bodyOf(d), 503, client.CodeUnavailable)
 	r.expect("POST /v1/watches/change?position=0&accept_risk=yes", bodyOf(d), 400, client.CodeInvalidField)
+	r.expect("POST /v1/watches/change?position=0&accept_risk=skip,repeat", bodyOf(d), 200, "")
+}
+
+func TestANewResolverThatLeavesASubjectWithRunsUnresolvedNeedsBothRisksNamed(t *testing.T) {
+	var saves atomic.Int64
+	r, d := riskRig(t, &saves), loans()
+	d.Resolver = outOfGas
+	r.expect("POST /v1/watches/change?position=0&accept_risk=skip", bodyOf(d), 409, client.CodeConflict)
+	r.expect("POST /v1/watches/change?position=0&accept_risk=repeat", bodyOf(d), 409, client.CodeConflict)
 	r.expect("POST /v1/watches/change?position=0&accept_risk=skip,repeat", bodyOf(d), 200, "")
 }

@@ -171,17 +171,26 @@ func (l *Ledger) Plan(w *Watch, at order.BlockRef, a *wire.Answer, now order.Tim
 }
 
 // Suppose returns what an answer would make of its subject under a definition, and whether that would then trade again, though it is done.
+// An invalid order counts like any other, since a reload may allow it.
 func (l *Ledger) Suppose(to *order.Watch, a *wire.Answer, now order.Time) (would *subject.Record, tradesAgain bool) {
 	var was *subject.Record
 	if w := l.Watch(to.Name); w != nil {
 		was = w.Subject(a.Subject)
 	}
-	would = subject.Decide(was, subject.Occasion{Answer: *a, Now: now}, l.World(to.ChainID)).Record
-	if was == nil || a.Kind != wire.OwesOrder || would.State == order.Traded || would.State == order.Invalid {
+	world := l.World(to.ChainID)
+	would = subject.Decide(was, subject.Occasion{Answer: *a, Now: now}, world).Record
+	if a.Kind != wire.OwesOrder && a.Kind != wire.OwesInvalid {
+		return would, false
+	}
+	if would.State == order.Invalid && world.Traded(to.RunSpec(a.Subject, a.Version, new(order.Spec))) {
+		would.State = order.Traded
+	}
+	if was == nil || would.State == order.Traded {
 		return would, false
 	}
 	last := l.Order(order.RunKey(to.Name, a.Subject, was.Runs))
-	isDone := was.State == order.Closed || was.RunOf(was.Version) != nil && was.Version != a.Version
+	mayHideTrade := was.RunOf(was.Version) != nil || was.State == order.Invalid || was.State == order.Unresolved
+	isDone := was.State == order.Closed || mayHideTrade && was.Version != a.Version
 	return would, was.State == order.Traded || isDone && last != nil && succeeded(last)
 }
 

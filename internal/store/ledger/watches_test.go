@@ -344,6 +344,24 @@ func TestAPreviewTellsWhichSubjectsWouldTradeAgain(t *testing.T) {
 	})
 }
 
+func TestAPreviewSeesRepeatsAndSkipsBehindAnswersThatAreInvalidOrUnresolved(t *testing.T) {
+	for _, last := range []wire.Answer{owes(1, 0, ""), says(1, wire.OwesInvalid), says(1, wire.OwesUnknown)} {
+		runWatched(t, func(r *guardRig) {
+			r.answer(owes(1, 0, ""))
+			r.trade(runKey(1, 1))
+			r.answer(last)
+			for version := range 2 {
+				valid := owes(1, version, "other")
+				for _, a := range []wire.Answer{valid, {Subject: valid.Subject, Kind: wire.OwesInvalid, Version: valid.Version}} {
+					if would, again := r.Suppose(stops(), &a, r.now); again != (version == 1) || (would.State == order.Traded) != (version == 0) {
+						r.Fatalf("a subject that is %s would be %s with version %d, and trade again: %t", r.record(1).State, would.State, version, again)
+					}
+				}
+			}
+		})
+	}
+}
+
 func TestADelayedCopyOfAChangeUndoesNoLaterOne(t *testing.T) {
 	runGuarded(t, func(r *guardRig) {
 		add := wire.WatchChange{Name: "stops", To: stops(), At: new(r.WatchesAt())}
