@@ -212,7 +212,8 @@ func (l *Leader) reviewWatches() {
 // movesRun reports whether a change may be one of a run that calls for an answer. It reads nothing of the ledger.
 func movesRun(change ledger.Change) bool {
 	old, o := change.Old, change.New
-	return old != nil && order.IsRunKey(o.Spec.Key) && (old.State != o.State || old.HasOpenTry() != o.HasOpenTry() || old.Hold != o.Hold)
+	return old != nil && order.IsRunKey(o.Spec.Key) && (old.State != o.State || old.HasOpenTry() != o.HasOpenTry() || old.Hold != o.Hold ||
+		subject.IsDoomed(o) && !subject.IsDoomed(old))
 }
 
 // isExpected reports whether a run that has been mined leaves its subject nothing to do that an answer from the same block has not done.
@@ -231,8 +232,8 @@ func (l *Leader) runMoved(change ledger.Change) {
 		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number})
 	case !w.Subject(s).Lists(o.ID):
 	case o.State == order.Confirmed && w.Subject(s).HasLeft(o.ID) && w.Subject(s).State != order.Crowded: // An answer has shown its trade.
-	case o.Ended():
-		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: o.State == order.Failed})
+	case o.Ended() || subject.IsDoomed(o):
+		w.ask(wire.Due{Subject: s, MinBlock: w.chain.state.Cursor.Number, Urgent: o.State != order.Confirmed})
 	case o.Hold == order.Unreplayed: // The answer is its replay.
 		w.ask(wire.Due{Subject: s})
 	case o.State == order.Included:

@@ -180,6 +180,47 @@ func TestARunWhoseOrderIsRefusedWaitsUnsignedUntilThatIsAllowed(t *testing.T) {
 	})
 }
 
+func TestARunWhoseTraderHasExpiredItGivesUpItsRoomOnceThatIsFinal(t *testing.T) {
+	runWatched(t, func(r *guardRig) {
+		r.define(stops(func(w *order.Watch) { w.MaxRuns = 1 }))
+		r.answer(owes(1, 0, ""))
+		expired := owes(1, 0, "", func(s *order.Spec) { s.ExpiresAt = r.now })
+		r.pass(time.Second)
+		r.include()
+		r.answer(expired, owes(2, 0, ""))
+		r.expectSubject(2, order.Crowded, 0)
+		r.finalize()
+		r.answer(expired, owes(2, 0, ""))
+		r.expectSubject(2, order.Armed, 1)
+	})
+}
+
+// Bug 971.
+func TestARunThatFailsItsCheckBehindAnUnfinalTradeGoesAgainAndIsPaced(t *testing.T) {
+	runWatched(t, func(r *guardRig) {
+		r.answer(owes(1, 0, ""))
+		must.Do(r, r.try(laneA, noGuard, runKey(1, 1)))
+		r.include(laneA)
+		r.answer(owes(1, 1, ""))
+		doom := func() {
+			o, d := r.Order(runKey(1, 2)), &order.Doom{Failure: order.Failure{Reason: order.PreconditionFailed}, After: r.Predecessors([]order.Slot{{Lane: laneA}})}
+			r.do(ledger.Op{Rulings: []ledger.Ruling{{Order: o.ID, Revision: o.Spec.Revision, Block: r.Chain(1).Cursor.Number, Doom: d}}})
+			r.answer(owes(1, 1, ""))
+		}
+		for dooms := 0; r.record(1).State == order.Armed; dooms++ {
+			if check := r.Order(runKey(1, 2)).LastCheck; dooms > 3 || check != nil && check.Doom != nil {
+				r.Fatalf("it is armed after %d failures, with the check %+v", dooms, check)
+			}
+			doom()
+		}
+		r.expectSubject(1, order.Cooling, 2)
+		r.pass(time.Second)
+		r.answer(owes(1, 1, ""))
+		r.expectSubject(1, order.Armed, 2)
+		must.Do(r, r.try(laneA, noGuard, runKey(1, 2)))
+	})
+}
+
 // Bug 907.
 func TestAVersionWhoseFinalTradeIsUndoneGetsAnotherRun(t *testing.T) {
 	for _, route := range []common.Address{noGuard, guardA} {

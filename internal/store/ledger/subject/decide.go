@@ -92,15 +92,17 @@ func Decide(was *Record, on Occasion, world World) Plan {
 		*r = *was
 		r.Open, r.Successes = slices.Clone(was.Open), slices.Clone(was.Successes)
 	}
+	// An order that is refused may be allowed again, so its run waits as a client's order does. No reload mends an expiry.
+	owesOne := on.Kind == wire.OwesOrder || on.Kind == wire.OwesInvalid && keepsRuns(world)
 	if on.Kind == wire.OwesOrder && on.Spec.ExpiresAt != 0 && on.Now > on.Spec.ExpiresAt {
-		on.Kind, on.Detail = wire.OwesInvalid, "expires_at: has already passed"
+		on.Kind, on.Detail, owesOne = wire.OwesInvalid, "expires_at: has already passed", false
 	}
 	r.dropEnded(world)
 	r.countReverts(on.Now, world)
 	r.hear(on, world)
 	p := Plan{Record: r, intent: on.Intent, now: on.Now}
 	if on.Kind != wire.OwesUnknown {
-		p.leave(on, world)
+		p.leave(on, owesOne, world)
 	}
 	switch on.Kind {
 	case wire.OwesOrder:
@@ -147,7 +149,7 @@ func signed(o *order.Order) bool { return o.HasSlot() || o.HasOpenTry() }
 
 // leave notes which runs the answer does not owe, and cancels those that no reorg can bring back. One that is signed has a grace,
 // since its own trade may be the cause, and a cancellation would cost it, and the rest of its carrier, a no-op.
-func (p *Plan) leave(on Occasion, world World) {
+func (p *Plan) leave(on Occasion, owesOne bool, world World) {
 	note := func(since *order.BlockRef, holds bool) {
 		if !holds {
 			*since = order.BlockRef{}
@@ -158,8 +160,6 @@ func (p *Plan) leave(on Occasion, world World) {
 	for i := range p.Record.Open {
 		run := &p.Record.Open[i]
 		o := world.Run(run.ID)
-		// An order that is refused may be allowed again, so its run waits as a client's order does.
-		owesOne := on.Kind == wire.OwesOrder || on.Kind == wire.OwesInvalid && keepsRuns(world)
 		note(&run.Left, !owesOne || run.Version != on.Version)
 		note(&run.Disowned, !run.isOwedBy(&on.Answer, o))
 		switch {
@@ -216,7 +216,7 @@ func (p *Plan) owe(on Occasion, world World) {
 	switch r.show(order.Armed, ""); {
 	case keeps && isCancelled(o):
 		r.show(order.Outdated, "its run was cancelled while it was signed, and the next follows once that is final")
-	case keeps && !o.HasSlot() && len(o.Tries) > 0 && on.Now < until:
+	case keeps && !o.HasSlot() && (len(o.Tries) > 0 || IsDoomed(o)) && on.Now < until:
 		r.show(order.Cooling, why)
 		r.Until = until
 	case run.isOwedBy(&on.Answer, o) && o.Hold != order.Unreplayed && (!keeps || !isSpent(o)):
@@ -227,7 +227,7 @@ func (p *Plan) owe(on Occasion, world World) {
 		}
 		r.show(order.Outdated, detail)
 	default:
-		p.Action, p.Run, p.revives = Revise, o, keeps && o.Failure != nil
+		p.Action, p.Run, p.revives = Revise, o, keeps && (o.Failure != nil || IsDoomed(o))
 	}
 }
 

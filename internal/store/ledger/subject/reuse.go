@@ -40,9 +40,14 @@ func isCancelled(o *order.Order) bool {
 	return o.Failure != nil && o.Failure.Reason == order.Cancelled && !succeeded(o)
 }
 
-// isSpent reports whether an unsigned run needs a revision on the same terms: it fails once its tries are final, or dates from when runs had no retries.
+// IsDoomed reports whether a run has failed its check, and is to end once the earlier orders of its subject are final.
+func IsDoomed(o *order.Order) bool {
+	return o.State == order.Queued && o.LastCheck != nil && o.LastCheck.Doom != nil
+}
+
+// isSpent reports whether an unsigned run needs a revision on the same terms: it only waits to fail, or dates from when runs had no retries.
 func isSpent(o *order.Order) bool {
-	return !o.HasSlot() && o.Hold == 0 && (o.Failure != nil || o.Spec.Guarded && o.Spec.RetryReverts == 0)
+	return !o.HasSlot() && o.Hold == 0 && (o.Failure != nil || IsDoomed(o) || o.Spec.Guarded && o.Spec.RetryReverts == 0)
 }
 
 // hasPaidForAnother reports whether another version's tries have spent some of a run's max_fee. Once those are final, a new run has all of it.
