@@ -88,10 +88,11 @@ func (t *Ticket) urgentlyFetches() bool {
 	return t.priority() == order.Urgent && t.order.Spec.Fetches() && !t.isRetry()
 }
 
-// keptForAside reports whether an urgent order waits in the lane for its source while the chain is full.
-// A slower order that took a nonce meanwhile would hold it up for blocks.
+// keptForAside reports whether the lane has time for no second batch, or an urgent order waits in it for its source while the chain is full.
+// A slower order that took a nonce meanwhile would hold that up for blocks.
 func (ln *Lane) keptForAside() bool {
-	return ln.chain.backlog && slices.ContainsFunc(ln.aside, func(b *batch) bool { return slices.ContainsFunc(b.tickets, (*Ticket).urgentlyFetches) })
+	return ln.chain.overlap.barred && slices.ContainsFunc(ln.aside, (*batch).isFirstTry) ||
+		ln.chain.backlog && slices.ContainsFunc(ln.aside, func(b *batch) bool { return slices.ContainsFunc(b.tickets, (*Ticket).urgentlyFetches) })
 }
 
 // batchOf returns the batch that a write of new orders is for, or nil.

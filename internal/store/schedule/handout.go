@@ -48,6 +48,8 @@ type batch struct {
 	// aside means that its orders wait for a source first, and kind is then the first one's asideKind.
 	aside bool
 	kind  string
+	// overlapped means that its lane has had another at the same time, and neither was of retries.
+	overlapped bool
 	// guard, unless zero, is where its orders go, in carriers of these sizes.
 	guard    common.Address
 	carriers []int
@@ -312,6 +314,7 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	s.batches++
 	b.id, b.handedAt, b.reclaimAt = s.batches, s.now.Monotonic, s.now.Monotonic+s.tuning.MaxCheckAge
 	c.out, ln.room = c.out+len(b.items), 0
+	ln.noteOverlap(b)
 	c.charge(b)
 	c.vanguard.handed(b)
 	if len(b.carriers) > 0 {
@@ -335,7 +338,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		return true
 	}
 	t.reroute()
-	if len(f.items) > 0 && t.guard != f.guard || f.last != nil && t.guard != f.last.guard || len(f.items) == 0 && c.awaitsCompany(t, s.now) {
+	if len(f.items) > 0 && t.guard != f.guard || f.last != nil && t.guard != f.last.guard || len(f.items) == 0 && c.awaitsCompany(t, s.now) || f.wouldOverlap(t) {
 		return s.leave(f, t)
 	}
 	item, waitsAt, waits := s.turnOf(t)
@@ -497,6 +500,7 @@ func (s *Scheduler) Writing(ln *Lane, write *wire.Journal, now Clock) (applied f
 		return func(Clock) {}
 	}
 	b.took, b.reclaimAt = cmp.Or(b.took, now.Monotonic-b.handedAt), never
+	ln.chain.overlap.wrote(b.took, s.tuning.MaxCheckAge, now.Monotonic)
 	return func(now Clock) { b.reclaimAt = now.Monotonic + s.tuning.MaxCheckAge }
 }
 

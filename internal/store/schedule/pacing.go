@@ -39,7 +39,8 @@ const (
 
 // pacing spaces and sizes a chain's batches.
 type pacing struct {
-	nextAt time.Duration
+	overlap overlap
+	nextAt  time.Duration
 	// cycle is how long a lane usually takes over a batch.
 	cycle time.Duration
 	pacer Pacer

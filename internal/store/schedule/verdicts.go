@@ -32,6 +32,9 @@ func (r *rulings) add(t *Ticket, block uint64, failure order.Failure) *ledger.Ru
 	return &r.list[len(r.list)-1]
 }
 
+// lateAfter returns how long a batch may take, and not count as late.
+func lateAfter(maxCheckAge time.Duration) time.Duration { return maxCheckAge * 9 / 10 }
+
 // release ends a lane's batch, if it has one.
 func (s *Scheduler) release(ln *Lane, verdicts []wire.Verdict) {
 	if b := ln.batch; b != nil {
@@ -45,7 +48,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 	c := ln.chain
 	span := s.now.Monotonic - b.handedAt
 	took := cmp.Or(b.took, span)
-	late := took > s.tuning.MaxCheckAge*9/10
+	late := took > lateAfter(s.tuning.MaxCheckAge)
 	unchecked := len(verdicts) == len(b.items) && !slices.ContainsFunc(verdicts, func(v wire.Verdict) bool { return !v.Early }) // Its time says nothing.
 	if !late && !b.aside && !unchecked {                                                                                        // One slow order or source must not space out everyone's batches.
 		c.cycle += (span - c.cycle) / cycleSmoothing
@@ -93,6 +96,8 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			s.awaitBlock(t)
 		case t.unsaved(): // No ruling can name it yet.
 			s.noteRevert(ln, t, verdict)
+			s.enter(t, ready)
+		case late && verdict == nil && c.overlap.explains(b):
 			s.enter(t, ready)
 		case late && (verdict == nil || verdict.Failure.Reason == order.Undecided && !verdict.Unfed):
 			s.ranOutOfTime(t, len(b.tickets), &r)

@@ -1,0 +1,23 @@
+# Bug 993: with distant endpoints, orders with `append` jam their chain
+
+**Fixed.** An independent tester, a model, found it.
+
+**How it showed.** Both endpoints are 280 ms away. A move fires 300 stops with `append`, beside 10 other orders a second. After 42 s, 157 stops and 375 of the 400 others were unsigned.
+
+**Cause.** A lane gets its ordinary batch and up to three that wait for sources, and checks them one after another. Each has `max_check_age` from when it was handed out.
+Once a check takes over half of that, the second is always late, and makes the next late too. The scheduler blamed the orders, and quarantined them.
+
+**Fix.** If a batch runs out of time beside another, and no write has been quick since it was handed out, its orders are not blamed, and the chain's lanes get one batch at a time.
+The first write that leaves time for a second batch ends that. A new leader learns it again from one late batch. Retries of a failing source count for none of this, so they keep no lane.
+
+On real processes all 300 stops are now signed within 4.5 s, and the others within 3.7 s, half of them in 0.6 s. That is one run.
+
+**Cost.** While a lane has one batch at a time, an order with no source may wait for a lane that waits for one, for at most `max_check_age`. A source that hangs can bring that about on a quiet chain, until the next quick write.
+
+| Option | Verdict |
+|---|---|
+| Begin only after a write that was slow, and in time | I built this first. When every order has a source, no write is ever in time, and the jam stayed. |
+| The lane gives back a batch that cannot be in time | Not built. One kind of order would always lose. |
+| The lane checks its batches side by side | Not built. They propose the same nonces. |
+
+**Test.** `TestOrdersWithSourcesJamNoLaneBehindDistantEndpoints` fails without the fix, calm, with an election and with the holder killed.
