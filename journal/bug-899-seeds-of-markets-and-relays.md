@@ -1,14 +1,14 @@
 # Bug 899: seeds of markets, and of storms behind relays, that fail
 
-**Open.** The simulation found it, on more seeds than CI plays. These ran at d67b08e3. None lost or doubled an order.
+**Open.** The simulation found it, on more seeds than CI plays. These ran at 9330de2d. None lost or doubled an order.
 
 | Test | Failed | How | Who is wrong |
 |---|---|---|---|
-| `TestMarkets` | 187, 351 and 377, of 400 | A sound call gets a no-op. In 187 two were blamed as `unincludable` after 25 s, most of which a fee past the ceiling took. | The product. Only 187 was read. |
-| `TestGuardedMarkets` | 20 of 250, such as 48, 58 and 77 | A sound carrier gets a no-op. In 231 and 238 one leaves a gap for 60 s. | The product. It looks like [bug 340](bug-340-carriers-without-room.md). |
-| `TestPrivateSeeds` | 800304, 800307 and 800380, of 250 | Two never settle, and in one an order is `delayed` twice. In 800304 calls that the relay drops take the only lane in turn, for 26 s each. | The product: [bug 188](bug-188-reverts-that-no-check-shows.md). |
+| `TestMarkets` | 187, 351, 377 and 431, of 500 | A sound call gets a no-op. In 187 two were blamed as `unincludable` after 25 s, most of which a fee past the ceiling took. | The product. Only 187 was read. |
+| `TestGuardedMarkets` | 140, 231 and 248, of 250 | Sound carriers get no-ops. | The product. It looks like [bug 340](bug-340-carriers-without-room.md), and was not traced. |
+| `TestPrivateSeeds` | 800307 and 800380, of 250 | One never settles, and in one an order is `delayed` twice. In 800304, which failed at d67b08e3, calls that the relay drops take the only lane in turn, for 26 s each. | The product: [bug 188](bug-188-reverts-that-no-check-shows.md). |
 
-**[Wide gas limits](bug-751-other-mixes-of-members.md) made the second row far more common.** Of the first 150 seeds, one fails just before b927de3d, and 13 at it. Version 8's release fails 3 of 250.
+**[Wide gas limits](bug-751-other-mixes-of-members.md) made the second row far more common.** Of the first 150 seeds, one fails just before b927de3d, and 13 at it. 734014d7 brought it back to the 3 of 250 of version 8's release.
 
 ## Two seeds where the judge was wrong
 
