@@ -48,8 +48,8 @@ type probes struct {
 	inLens, outOfLens aside
 	// unread means that some have come since the last read.
 	unread bool
-	// thriftyUntil is for how long the budget counts as short.
-	thriftyUntil time.Duration
+	// thriftyUntil is for how long the budget counts as short, and feedsRationedUntil as too short for many feeds.
+	thriftyUntil, feedsRationedUntil time.Duration
 	// viewGas is the chain's. See chain.Profile.
 	viewGas  uint32
 	rotation rotation
@@ -183,11 +183,12 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 		reads[g] = func(source Source) { copy(answers[g], source.Read(ctx, seen.At, asked)) }
 	}
 	source.Together(reads...)
+	lacked := false
 	for g, group := range groups {
 		for i, one := range group {
 			switch answer := &answers[g][i]; {
 			case p.noteBudget(one, answer):
-				one.trouble, p.prompt = notAnswered+answer.Detail, append(p.prompt, one)
+				one.trouble, p.prompt, lacked = notAnswered+answer.Detail, append(p.prompt, one), true
 				one.reportUnreadable(one.trouble, seen)
 			case unanswered(answer):
 				one.calm, one.answers = min(max(2*one.calm, leastCalm), mostCalm), 0
@@ -196,6 +197,9 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 				p.takeNear(one, answer, seen)
 			}
 		}
+	}
+	if lacked {
+		p.rationFeeds()
 	}
 }
 

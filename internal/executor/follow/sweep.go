@@ -283,7 +283,9 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 // takeReads takes up to room probes out of a round, for their reads.
 func (p *probes) takeReads(r *round, room int, seen *wire.Observation) (byTurn turnLists) {
 	behind := r.behind(p.now)
-	take := func(most int, next func() []*probe) {
+	take := func(most int, feeds *feedPlaces, next func() []*probe) {
+		var left []leftProbe
+		defer func() { p.sweep.putBack(left) }()
 		for most > 0 {
 			some := next()
 			if len(some) == 0 || len(some) > room {
@@ -291,17 +293,23 @@ func (p *probes) takeReads(r *round, room int, seen *wire.Observation) (byTurn t
 			}
 			most, room = most-len(some), room-len(some)
 			for _, one := range some {
+				hurried := one.hurried
 				one.leaveSweep()
-				if turn, needed := p.nextRead(one, seen); needed {
+				switch turn, needed := p.nextRead(one, seen); {
+				case !needed:
+				case feeds.admits(one):
 					one.sweptAt, byTurn[turn] = seen.At, append(byTurn[turn], one)
+				default:
+					left = append(left, leftProbe{one, hurried})
 				}
 			}
 		}
 	}
 	due := func() []*probe { return r.nextDue(&byTurn, r == &p.sweep.inLens && !behind, p.now) }
-	take((room+duePart-1)/duePart, due)
-	take(room, r.nextHurried)
-	take(room, due)
+	dueFeeds, hurriedFeeds := p.placesForFeeds(r.parts), p.placesForFeeds(r.parts)
+	take((room+duePart-1)/duePart, dueFeeds, due)
+	take(room, hurriedFeeds, r.nextHurried)
+	take(room, dueFeeds, due)
 	if behind {
 		byTurn = byTurn.inFullParts(r.partSize)
 	}

@@ -140,7 +140,7 @@ func (r *bookRig) run(span time.Duration) {
 		}
 		for _, reading := range r.seen.Readings {
 			if p := r.byDigest[reading.Probe]; reading.Value.Uint64() <= p.level && !p.stays {
-				if p.fired, r.untold.Gone = true, append(r.untold.Gone, reading.Probe); !r.crossed(p) {
+				if p.fired, r.untold.Gone = true, append(r.untold.Gone, wire.WatchName(reading.Probe, reading.Updated)); !r.crossed(p) {
 					r.t.Fatal("a sound position has fired")
 				}
 			}

@@ -1,0 +1,27 @@
+# Bug 997: behind a quota, guarded stops on many feeds blind every trigger
+
+**Fixed, except behind a tiny quota.** An independent tester, a model, found it.
+
+**How it showed.** Each endpoint allows 100 calls a second. 200 guarded stops rest on a feed each, and 20 others on one on-chain price. That price crossed, and so did 20 feeds. None of the 40 fired in 48 s.
+
+**Cause.** A guarded trigger rests behind its feed's update call, so each feed is an `eth_call` of its own. All near triggers share one read of 1 s, which the quota could never pay for.
+A read that lacks budget is not split, since a call of the lens costs the same whatever it holds. That is untrue of feeds.
+
+**Fix.** When such a read of over eight feeds lacks the budget, feeds are rationed for a minute. Only eight are near, or two while the sweep is behind, as with direct calls.
+The sweep reads the rest in turn: eight that are due and eight that are hurried, and no more until those are answered. Nothing changes while the quota pays.
+
+| Attempt, on real processes at 100 calls a second | Stops with no source | Stops on feeds |
+|---|---|---|
+| Before | None in 48 s | None in 48 s |
+| Eight near, and the sweep in reads of eight, all at once | 74 ms | 8 of 20 never fired. The reads drew lots for the quota, and a second opinion had to win on two endpoints. |
+| One such read at a time | 358 ms | Up to 13 s. A trigger that had crossed was put back with the due ones, and waited a round for its second opinion. |
+| With that mended, and two near while the sweep is behind | 68 ms | 1.7 s, and at most 2.6 s |
+
+Each is one run.
+
+**Cost.** Once a minute the whole read is tried again, and every near trigger waits a second or more for it. While feeds are rationed, a call that many orders share may be swept, and not read at every block.
+
+**What is left.** With 60 feeds at 25 calls a second, the stops with no source now fire in 0.3 s, but 18 of 20 on feeds did not in 48 s. Following the blocks seems to leave the sweep only its twentieth of that quota. I did not trace it.
+
+**Tests.** `TestManyFeedsBehindAQuotaBlindNoTrigger` fails without the fix, and `TestManyFeedsAreReadAtEachBlockOnceTheQuotaPaysForThem` shows that rationing ends.
+`TestOpenBug997StopsOnManyFeedsFireBehindATinyQuota` is expected to fail.
