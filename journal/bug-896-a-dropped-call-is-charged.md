@@ -7,9 +7,10 @@
 **Cause.** Every block that left an acknowledged call out counted as a miner's refusal. The lane had seen in the pending nonce that the node lacked it, and used that only to send it again.
 
 **Fix.** A slot keeps the block at which a node last lacked it. If that was within its last turn, the try is `delayed`. The no-op comes when it did before.
-Such a try counts only if the one before it ran out of time too, and another call has been mined since. So a call that nodes always drop, while they keep others, still ends.
+Such a try counts only if the one before it ran out of time too, since nodes have kept that one's no-op. So a call that nodes always drop still ends.
 
 **What failed first.** The block was forgotten with each bump, which is the very case that was reported.
+I also required that another call had been mined since, as for a relay. An independent tester, a model, showed that a dropped stop then never ended on a quiet chain, and paid for a no-op every 30 s.
 
 **Cost.** A call that nodes always drop takes one more try to end.
 

@@ -9,13 +9,12 @@ import (
 // Bug 896.
 func TestADroppedCallIsBlamedOnlyOnceMinersHaveHadItOrItRepeats(t *testing.T) {
 	for name, c := range map[string]struct {
-		keptFor                    int
-		repeats, othersRun, blamed bool
+		keptFor         int
+		repeats, blamed bool
 	}{
-		"it is kept only at the end":        {keptFor: 2, othersRun: true},
-		"it has been kept for a turn":       {keptFor: 40, blamed: true},
-		"it is dropped again, as all are":   {repeats: true},
-		"it is dropped again, and no other": {repeats: true, othersRun: true, blamed: true},
+		"it is kept only at the end":            {keptFor: 2},
+		"it has been kept for a turn":           {keptFor: 40, blamed: true},
+		"it is dropped again, on a quiet chain": {repeats: true, blamed: true},
 	} {
 		r := newRig(fast)
 		r.takes = func(*order.Order) bool { return false }
@@ -27,9 +26,6 @@ func TestADroppedCallIsBlamedOnlyOnceMinersHaveHadItOrItRepeats(t *testing.T) {
 		}
 		if c.repeats {
 			s.Order.Tries = []order.Try{{Failure: order.Failure{Reason: order.Delayed}, Inclusion: order.Inclusion{Block: order.BlockRef{Number: 1}}}}
-		}
-		if c.othersRun {
-			r.Progress.MinedCall = r.Cursor
 		}
 		if r.line.wasShunned(s, &r.View) != c.blamed {
 			t.Errorf("%s: blamed is %v", name, !c.blamed)
