@@ -20,7 +20,7 @@ With [bug 832](bug-832-a-new-leader-and-a-long-queue.md), the leader's own walks
 | The sleepers that waited for a block or a keeper | A part in each step |
 | A market's book, for a carrier's fellows, past any number that had left | Those are dropped as they are passed. |
 | The same book, at each batch that shows a rebound | 16,384 stops at a time, in turn |
-| The whole book, for `GET /v1/suspensions` | 8,192 orders in a step, and requests share a walk. A million take 0.65 s, while urgent orders are accepted within 24 ms. |
+| The whole book, for `GET /v1/suspensions` | 8,192 orders in a step, and requests share a walk. A million take 0.65 s, while urgent orders are accepted within 24 ms. `suspend add` waits for that count, where it took a second's delay for silence and let a slip pass. |
 | The newest page of events, decoded again for each stream | The last 16 pages are kept decoded. `TestStreamsShareTheDecodingOfEvents` |
 
 A sweep still begins by copying its list, which is eight bytes an order.

@@ -73,11 +73,16 @@ func (s *server) matchesNothing(x *exchange, asked *order.Suspension) *client.Pr
 	if field == "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(x.request.Context(), overviewTimeout)
+	ctx, cancel := context.WithCancel(x.request.Context())
 	defer cancel()
+	briefly, end := context.WithTimeout(ctx, overviewTimeout)
+	defer end()
 	mayMatch := make([]bool, len(s.Store.Shards))
 	onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
-		reply, silent := read(ctx, shard, wire.Request{Stopped: true, Proposed: asked, By: x.reader()})
+		reply, silent := read(briefly, shard, wire.Request{Overview: true, By: x.reader()}) // A large book must not pass for silence.
+		if silent == nil {
+			reply, _, silent = ask(ctx, shard, countPatience, wire.Request{Stopped: true, Proposed: asked, By: x.reader()})
+		}
 		mayMatch[shard.Number] = silent != nil || reply.Overview.Versions.Cluster < order.SuspensionsFrom ||
 			slices.ContainsFunc(reply.Overview.Suspensions, func(v wire.SuspensionView) bool {
 				return v.Suspension.Name == asked.Name && (v.Covered > 0 || v.Suspension.SetIn != 0)

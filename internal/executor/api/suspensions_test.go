@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -16,14 +17,15 @@ import (
 
 // Bug 687.
 func TestASuspensionThatNothingBearsOutIsRefused(t *testing.T) {
+	t.Parallel()
 	const open, stranger = `"contract":"` + contract + `"`, `"contract":"0x00000000000000000000000000000000000000aa"`
 	const listed, unnamed = `"function":"0x01020304"`, `"function":"0x04030201"`
-	// The second shard may have an order that it covers, have it already, or not answer.
+	// The second shard may have an order that it covers, have it already, not answer, or take long to count its book.
 	for _, c := range []struct{ fields, second, refusedField string }{
 		{fields: open}, {fields: listed}, {fields: `"ahead":true,` + stranger}, {fields: `"ahead":false`},
 		{stranger, "", "contract"}, {unnamed, "", "function"}, {open + "," + listed, "", "function"}, {listed + `,"prefix":"liq-*"`, "", "prefix"},
 		{`"function":"liquidate(address who)"`, "order", "function"}, {`"function":" liquidate( address )"`, "order", ""},
-		{stranger, "order", ""}, {unnamed, "set", ""}, {unnamed, "silent", ""},
+		{stranger, "order", ""}, {unnamed, "set", ""}, {unnamed, "silent", ""}, {unnamed, "large", "function"},
 	} {
 		r := newRig(t, 2, func(r *rig) {
 			rules := &r.deps.Node.Cluster.Chains[0].Policy
@@ -42,6 +44,8 @@ func TestASuspensionThatNothingBearsOutIsRefused(t *testing.T) {
 				o.Suspensions = append(o.Suspensions, wire.SuspensionView{Suspension: &order.Suspension{Name: "s", SetIn: 7}})
 			case c.second == "silent":
 				return nil
+			case c.second == "large": // Bug 832.
+				time.Sleep(1200 * time.Millisecond)
 			}
 			return &wire.Reply{Overview: o}
 		})
