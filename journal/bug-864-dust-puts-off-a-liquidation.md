@@ -1,6 +1,6 @@
 # Bug 864: dust in every block put off a liquidation
 
-An independent tester, a model, found it. **It is mended where the call stays the same or has an intent, and otherwise open.**
+An independent tester, a model, found it. **It is mended where the conditions stay the same, and so does the call or its intent, and otherwise open.**
 
 **What happened.** With 250 ms blocks and endpoints 200 ms away, a subject whose version changed in each block was not signed in 60 s, and spent 250 keys.
 
@@ -17,9 +17,10 @@ The plain subject then traded after 2.1 to 2.3 s in three runs, beside 1.3 to 1.
 The same trade now means the same conditions, no later start, no earlier expiry, and either the same call and limits or the same stated intent.
 
 **What is left.** A resolver whose call changes with each version, and that gives no intent, again depends on a check fitting between two versions. The tester's own case is of that kind, and the figures above are from before this change. Kestrel cannot tell such dust from a trader's edit, and an unwanted trade is worse than a late one.
+The same goes for dust that moves the trigger or the intent. The second tester's plain subject, whose trigger moved a little and stayed true, was not traded in 60 s with endpoints 300 ms away. With 200 ms it took 12 and 17 s, and under the guard 3.4 s. No mend was built: setting such a version aside would sign on a trigger that its trader may have withdrawn.
 
 **What it cost.** A run may be signed on an answer that is fresh, but no longer the newest.
 
-**Tests.** `TestAStopWhoseVersionChangesInEveryBlockTrades`, `TestOnlyAQuickSecondVersionWithTheSameConditionsWaitsForItsRunsCheck` and `TestANewVersionKeepsAFiredRunAndItsPlace`. `TestOpenBug864AStopWithNoIntentWhoseCallChangesInEveryBlockTrades` is expected to fail.
+**Tests.** `TestAStopWhoseVersionChangesInEveryBlockTrades`, `TestOnlyAQuickSecondVersionWithTheSameConditionsWaitsForItsRunsCheck` and `TestANewVersionKeepsAFiredRunAndItsPlace`. `TestOpenBug864AStopWithNoIntentWhoseCallChangesInEveryBlockTrades` and `TestOpenBug864AStopWhoseTriggerMovesInEveryBlockTrades` are expected to fail.
 
 The first of those was one block stricter than its family's judge by mistake: it failed at the last allowed block even if the run had traded in it. That showed in 2 seeds of 24, and in CI's once other changes had shifted its timing. It now has the judge's own bound, and its stop gives an intent.

@@ -208,14 +208,14 @@ func TestOneEndpointsFalseHeadHoldsUpNoRun(t *testing.T) {
 	}
 }
 
-// dust gives the stop a new version, and so a new call, in every block.
-func dust(declared intent) func(*twins) {
+// dust gives the stop a new version, and so a new call, in every block. Its trigger moves in steps of drift, and stays true.
+func dust(declared intent, drift int64) func(*twins) {
 	return func(t *twins) {
 		for _, n := range t.c.nodes {
 			n.slowBy(blockTime)
 		}
 		for block := 0; len(t.venue.tradesBy(t.c.head)) == 0; block++ {
-			t.change(func(s *stop) { s.opening, s.intent = s.opening+1, declared })
+			t.change(func(s *stop) { s.opening, s.intent, s.below = s.opening+1, declared, twinTrigger+drift*int64(block%8) })
 			if block == 8 {
 				t.c.price = twinTrigger
 			}
@@ -228,11 +228,16 @@ func dust(declared intent) func(*twins) {
 // Bug 864.
 func TestAStopWhoseVersionChangesInEveryBlockTrades(t *testing.T) {
 	for _, isGuarded := range []bool{false, true} {
-		playTwins(t, "dust", isGuarded, dust(wholeIntent))
+		playTwins(t, "dust", isGuarded, dust(wholeIntent, 0))
 	}
 }
 
 func TestOpenBug864AStopWithNoIntentWhoseCallChangesInEveryBlockTrades(t *testing.T) {
 	knownbug.Expect(t, 864, "the run has not")
-	playTwins(t, "dust", false, dust(noIntent))
+	playTwins(t, "dust", false, dust(noIntent, 0))
+}
+
+func TestOpenBug864AStopWhoseTriggerMovesInEveryBlockTrades(t *testing.T) {
+	knownbug.Expect(t, 864, "the run has not")
+	playTwins(t, "dust", false, dust(wholeIntent, 1))
 }
