@@ -17,3 +17,4 @@ The last needs one flag in the leader. Forgetting it is safe, since it goes to t
 **Tests.** `TestAStopTellsOfAnOutageThroughAnElection` and `TestAStopTellsOfAPausedLeader`. On real processes the stories now give 23.8 s and 8.1 s.
 
 **The checker had the second mistake too.** It took that first report for a reading, and so allowed too little `unread_ms` in six seeds once the leader told the truth. It now counts such a report as the leader does.
+It also counted a reading that was lost with its leader, and could fire nothing. Two seeds past the usual ones showed that, where leaders fell one after another. A reading now counts once the log has it.

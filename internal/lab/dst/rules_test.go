@@ -32,6 +32,8 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 			k.configured(op.Configure)
 		case op.Journal != nil:
 			k.auditWrite(op.Journal, outcomes[i])
+		case op.Observation != nil && outcomes[i].Followed != nil:
+			k.readingSaved(op.Observation)
 		}
 		for _, ruling := range op.Rulings {
 			r := k.byID[ruling.Order]

@@ -9,12 +9,15 @@ import (
 )
 
 // A story blames an outage only for a time in which no leader heard of its chain's triggers at a new block.
+// A reading that is lost with its leader fires nothing, and does not count.
 
 // lulls are the times in which that was so, for longer than a block explains.
 type lulls struct {
 	hindrance
 	block   uint64
 	heardAt order.Time
+	// unsaved has when a leader last heard a reading of each block that the log lacks.
+	unsaved map[uint64]order.Time
 }
 
 func (h *hindrances) lullsOf(chainID uint64) *lulls {
@@ -22,7 +25,7 @@ func (h *hindrances) lullsOf(chainID uint64) *lulls {
 		h.lulls = map[uint64]*lulls{}
 	}
 	if h.lulls[chainID] == nil {
-		h.lulls[chainID] = new(lulls)
+		h.lulls[chainID] = &lulls{unsaved: map[uint64]order.Time{}}
 	}
 	return h.lulls[chainID]
 }
@@ -32,7 +35,16 @@ func (k *checker) heard(s *store, seen *wire.Observation) {
 	quiet, now := k.hindrances.lullsOf(seen.ChainID), k.w.wall()
 	answersAll := seen.At != (order.BlockRef{}) && seen.Book.Oldest == 0 && !seen.Book.Inherited
 	counts := s.machine == k.w.leader() && s.ledger.Chain(seen.ChainID) != nil && seen.Epoch == s.ledger.Chain(seen.ChainID).Epoch
-	if !counts || len(seen.Readings) == 0 && !answersAll || seen.At.Number == quiet.block {
+	if counts && (len(seen.Readings) > 0 || answersAll) {
+		quiet.unsaved[seen.At.Number] = now
+	}
+}
+
+// readingSaved takes an observation that the log has committed.
+func (k *checker) readingSaved(seen *wire.Observation) {
+	quiet := k.hindrances.lullsOf(seen.ChainID)
+	now, heard := quiet.unsaved[seen.At.Number]
+	if delete(quiet.unsaved, seen.At.Number); !heard || seen.At.Number == quiet.block {
 		return
 	}
 	if now.Sub(quiet.heardAt) > k.w.chain(seen.ChainID).BlockTime+2*time.Second {
