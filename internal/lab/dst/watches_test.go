@@ -80,7 +80,8 @@ func (v *venue) hasDisowned(spec *order.Spec) bool {
 	_, subject := order.RunOf(spec.Key)
 	for number := spec.MinBlock - min(spec.MinBlock, finalityBlocks); v != nil && subject != "" && number <= v.chain.head.Number+v.chain.finality; number++ {
 		if slices.ContainsFunc(v.chain.atHeight[number], func(b *block) bool {
-			return b.minedAt >= v.firstSigned[stem(spec.Call.Data)]-v.chain.MaxHeadAge && !v.owedAt(b, stopID(subject), v.definition.Resolver).allows(spec)
+			isLater := slices.ContainsFunc(v.chain.atHeight[spec.MinBlock], func(own *block) bool { return own.minedAt <= b.minedAt })
+			return isLater && b.minedAt >= v.firstSigned[stem(spec.Call.Data)]-v.chain.MaxHeadAge && !v.owedAt(b, stopID(subject), v.definition.Resolver).allows(spec)
 		}) {
 			return true
 		}
