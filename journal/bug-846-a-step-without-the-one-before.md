@@ -15,6 +15,9 @@ The script ends that by making the step again, or reading the receipt again. Tha
 | From a `signer`, a step that stood hid the failed one before it. | Only the guard ties each call to the last. |
 | One reorged payout used up the tries of every later step. | Each was saved, to fail as `dependency_failed`. |
 
+A third tester, a model, then let two reorgs fail one step. The second failure was never marked as heard, so the run could make no later call. And a step that was made again passed over every success told after its own first, even the repeat of the step before it.
+So a repeat now passes over only the successes that were told between one of its tries and the finding that this had failed.
+
 | Question | Chosen | Rejected, and why |
 |---|---|---|
 | Does a fallback of "sell" go, once "sell" has been held back? | No | It would sell at market what was never bought, in the manual's own example. |

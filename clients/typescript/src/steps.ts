@@ -65,8 +65,7 @@ export class Step {
   /** What this run's function threw last. */
   #thrown?: { key: string; error: unknown };
   #secondSend?: ProviderError;
-  /** How many successes came before its own, if a reorg has failed that. The later ones followed it, and do not hold it back. */
-  #follows?: number;
+  readonly #failedKeys: string[] = [];
 
   constructor(job: Job, name: string, { tries = 1, preconditions, oco, ...rest }: StepOptions, sender: StepSender) {
     const [unknown] = Object.keys(rest);
@@ -100,7 +99,8 @@ export class Step {
       const key = await this.#keyOf(number);
       const order = await this.#end((await saved.read(key)) ?? (await this.#try(key)));
       if (!order.failure) return order;
-      this.#follows ??= this.#sender.told?.failure(key);
+      this.#failedKeys.push(key);
+      this.#sender.told?.failure(key);
       const all = await Promise.all(Array.from({ length: maxTries }, async (_, i) => saved.read(await this.#keyOf(i))));
       const next = all.findIndex((one, i) => one && (one.state === "confirmed" || i > number));
       const isLast = next < 0 && (await this.#isLastTry(order));
@@ -201,7 +201,7 @@ export class Step {
   async #save(key: string, call: Call): Promise<ProviderError | undefined> {
     const { kestrel, keys, saved } = this.#job;
     const { turn, once } = this.#sender;
-    const [oco, after] = await Promise.all([keys.set(...this.#set), turn.come(this.#follows).catch(notAVerdict)]);
+    const [oco, after] = await Promise.all([keys.set(...this.#set), turn.come(this.#failedKeys).catch(notAVerdict)]);
     const request = { ...call, key, oco, after, once, preconditions: this.#preconditions };
     try {
       await kestrel.submit(request);

@@ -5,6 +5,8 @@ interface Belief {
   key: string;
   /** Counts the successes that were told before it. */
   number: number;
+  /** Counts the successes that had been told when it was found to have failed. Those in between may have rested on it. */
+  failedAt?: number;
   block: bigint;
   hash?: Hex;
   /** It is `sound` once those in earlier blocks have been read after it. It is `heard` once the script knows that it has failed. */
@@ -21,15 +23,16 @@ export class Told {
     if (state !== "confirmed") this.#beliefs.set(key, { key, number, block, hash, state: "new" });
   }
 
-  /** Returns how many successes came before this one, if it was one. */
-  failure(key: string): number | undefined {
+  failure(key: string): void {
     const belief = this.#beliefs.get(key);
-    if (belief) belief.state = "heard";
-    return belief?.number;
+    if (belief) this.#settle(belief, "heard");
   }
 
-  /** Returns one of the first so many successes that has since failed. `read` waits until an order has had its turn. */
-  async undone(first: number, read: (key: string) => Promise<Order>): Promise<string | undefined> {
+  /**
+   * Returns a success that has since failed, but none that followed one of the `repeated` tries, since that must come after their repeat.
+   * `read` waits until an order has had its turn.
+   */
+  async undone(repeated: readonly string[], read: (key: string) => Promise<Order>): Promise<string | undefined> {
     const believed = [...this.#beliefs.values()].filter(({ state }) => state !== "heard");
     let stands = false;
     const found = new Map<Belief, Order>();
@@ -42,8 +45,15 @@ export class Told {
     }
     for (const [belief, order] of found) {
       [belief.block, belief.hash] = [order.blockNumber ?? belief.block, order.blockHash];
-      if (belief.state !== "heard") belief.state = hasSucceeded(order) ? "sound" : "undone";
+      if (belief.state !== "heard") this.#settle(belief, hasSucceeded(order) ? "sound" : "undone");
     }
-    return believed.find(({ state, number }) => state === "undone" && number < first)?.key;
+    const tries = repeated.flatMap((key) => this.#beliefs.get(key) ?? []);
+    const followed = (later: number) => tries.some(({ number, failedAt = 0 }) => number < later && later < failedAt);
+    return believed.find(({ state, number }) => state === "undone" && !followed(number))?.key;
+  }
+
+  #settle(belief: Belief, state: Belief["state"]): void {
+    belief.state = state;
+    belief.failedAt = state === "sound" ? undefined : (belief.failedAt ?? this.#beliefs.size);
   }
 }

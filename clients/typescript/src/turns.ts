@@ -10,9 +10,9 @@ const pollMs = 250;
 export interface Turn {
   /**
    * Resolves once the earlier sends have had their turns, with the key to give as `after`, if any.
-   * It throws if a reorg has failed a success that the script believes in. With `first`, only so many of those count.
+   * It throws if a reorg has failed a success that the script believes in. `repeated` are the keys of its step's failed tries.
    */
-  come(first?: number): Promise<string | undefined>;
+  come(repeated?: readonly string[]): Promise<string | undefined>;
   /** Makes later sends follow this order. */
   taken(key: string): void;
 }
@@ -51,9 +51,9 @@ export class Turns {
     const earlier = [...this.#last];
     let follows = false;
     return {
-      come: async (first = Infinity) => {
+      come: async (repeated = []) => {
         const after = await this.#follow(earlier);
-        const undone = await this.told.undone(first, (key) => this.#hadTurn(key));
+        const undone = await this.told.undone(repeated, (key) => this.#hadTurn(key));
         const message = `a reorg has failed ${undone}, so no later call is sent until the script makes that step again, or reads that receipt`;
         if (undone) throw new ProviderError({ code: codes.rejected, message });
         follows = true;

@@ -261,6 +261,22 @@ describe("after a reorg has failed a call that the script saw succeed", () => {
       await assert.rejects(provider.step("sell", desk.buy("sell", -1n)), undone);
     });
 
+  test("a step that two reorgs have failed holds back later calls until it is made again, and no longer", async () => {
+    const desk = await newDesk(chain, market);
+    const provider = desk.run(kestrel, guard);
+    const buy = (limit?: bigint) => provider.step("buy", desk.buy("buy", 1n, limit), { tries: 3 });
+    const hedge = () => provider.step("hedge", desk.buy("hedge"), { tries: 2 });
+    const first = await bought(() => buy(100n));
+    await mining(hedge());
+    await first();
+    const second = await bought(() => buy(100n));
+    await second();
+    await assert.rejects(hedge(), undone);
+    await buy();
+    await hedge();
+    assert.deepEqual(await desk.trades(kestrel), ["buy", "hedge"]);
+  });
+
   test("no later guarded send runs until the script has read the failure", async () => {
     const desk = await newDesk(chain, market);
     const provider = desk.run(kestrel, guard);
