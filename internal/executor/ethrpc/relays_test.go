@@ -5,11 +5,15 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // Bug 271.
@@ -27,5 +31,30 @@ func TestARelayThatAnswersNullHasAcknowledgedTheCall(t *testing.T) {
 		if sent := c.Relay(t.Context(), keyless, [][]byte{{1}}, false); sent.Classes[0] != want {
 			t.Errorf("%s gives %+v", reply, sent)
 		}
+	}
+}
+
+// Bug 983.
+func TestWhatARelaysQuotaKeepsBackIsNotOfferedToOneThatIsDown(t *testing.T) {
+	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"id":1,"result":null}`) }))
+	t.Cleanup(up.Close)
+	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
+	t.Cleanup(down.Close)
+	c := New(profileOf(scriptedID), nil, slog.New(slog.DiscardHandler), prometheus.NewRegistry(), func() {})
+	c.SetRelays(0, []string{up.URL, down.URL})
+	for _, e := range c.relayRemotes {
+		t.Cleanup(e.closeIdle)
+	}
+	c.locked(func(now time.Time) {
+		c.relays.Polled(c.relayRemotes[1].Endpoint, endpoint.Failed, now.Add(-endpoint.RelayPollPeriod), now)
+	})
+	share := wire.Share{ChainID: scriptedID, Limit: 0.01}
+	for kind := range share.Rates {
+		share.Rates[kind] = share.Limit
+	}
+	c.Shared([]wire.Share{share})
+	raws := slices.Repeat([][]byte{{1}}, 50)
+	if sent := c.Relay(t.Context(), keyless, raws, false); sent.Withheld < len(raws)-1 {
+		t.Errorf("%d of %d wait for the quota", sent.Withheld, len(raws))
 	}
 }

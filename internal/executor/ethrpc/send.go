@@ -35,7 +35,12 @@ func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, s
 		var count int
 		nonces := endpoint.SpanOf(raws)
 		c.locked(func(now time.Time) {
-			if e = c.remoteOf(set.Route(signer, nonces, retry, tried, now)); e != nil {
+			well := func(e *endpoint.Endpoint) bool { return set.Well(e, now) }
+			switch e = c.remoteOf(set.Route(signer, nonces, retry, tried, now)); {
+			case e == nil:
+			case e.isRelay && sent.Withheld == len(raws) && !well(e.Endpoint) && slices.ContainsFunc(tried, well):
+				e = nil // The rest waits for a sound relay's quota, which this one's failure would hide.
+			default:
 				count = set.Allow(signer, e.Endpoint, len(raws), now)
 				copy(sent.By[len(sent.By)-len(raws):], slices.Repeat([]chain.Witness{set.Witness(e.Endpoint)}, count))
 			}

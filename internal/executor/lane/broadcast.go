@@ -70,8 +70,9 @@ type broadcast struct {
 	withdrawals map[uint64][]sentTx
 	// beside, unless nil, has no reply yet. It left with one of sends, and holds that one's slots which go the other way.
 	beside *send
-	// relayTook is the most that a relay has taken in one send, since its quota last kept anything back.
-	relayTook int
+	// relayTook is the most that a relay has lately taken in one send, unless its quota has kept anything back since.
+	relayTook   int
+	relayTookAt time.Duration
 }
 
 type send struct {
@@ -348,7 +349,7 @@ func (l *Lane) Sent(id uint64, result chain.Sent, now time.Duration) {
 func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 	b := &l.broadcast
 	if sent.relayed {
-		b.noteRelayed(result)
+		b.noteRelayed(result, l.now)
 	}
 	for i, s := range sent.txs {
 		if s.Attempt != s.offered {

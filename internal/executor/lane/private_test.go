@@ -120,6 +120,17 @@ func TestALaneSignsNoMoreThanItsRelaysQuotaCarries(t *testing.T) {
 	}
 }
 
+// Bug 983. The relay that carried the last burst may have failed since, or begun to ration.
+func TestAnEarlierBurstGivesNoRoomBeyondARelaysQuota(t *testing.T) {
+	r := newPrivateRig(t, simulatedID)
+	r.offer(maxWindow)
+	r.offer(maxWindow)
+	r.pace = 1
+	if r.run(5 * time.Second); r.state.Lane.Mined != r.state.Lane.Next || r.relayRoom() > relayQueueSeconds {
+		t.Errorf("%d of %d nonces are mined, and it has room for %d", r.state.Lane.Mined, r.state.Lane.Next, r.relayRoom())
+	}
+}
+
 func TestARelayWithNoQuotaSoonGetsWholeBatches(t *testing.T) {
 	r := newPrivateRig(t, simulatedID)
 	r.offer(maxWindow)

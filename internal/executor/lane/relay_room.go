@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 )
@@ -18,6 +19,8 @@ const (
 	assumedRelayPace = 12
 	// relayGrowth is how many times as much as a relay has taken at once may wait for the next sends.
 	relayGrowth = 4
+	// relayTookLasts is how long that holds. The next burst may meet another relay, or a quota.
+	relayTookLasts = time.Second
 )
 
 // relayRoom returns how many more slots may be opened before a relay has taken some of those that none has had.
@@ -28,12 +31,19 @@ func (l *Lane) relayRoom() int {
 	}
 	share := cmp.Or(l.world.RelayPace(), assumedRelayPace) * relayQueueSeconds / float64(max(len(l.world.Addresses()), 1))
 	waiting := int(l.state.Next - min(max(b.reached, l.state.Mined), l.state.Next))
-	return max(int(min(share, math.MaxInt32)), relayGrowth*b.relayTook, 1) - waiting
+	return max(int(min(share, math.MaxInt32)), relayGrowth*b.tookLately(l.now), 1) - waiting
 }
 
 // noteRelayed takes a relay's answers for a send that its quota has let through whole.
-func (b *broadcast) noteRelayed(result *chain.Sent) {
-	if result.Withheld == 0 && !slices.Contains(result.Classes, chain.Unanswered) {
-		b.relayTook = max(b.relayTook, len(result.Classes))
+func (b *broadcast) noteRelayed(result *chain.Sent, now time.Duration) {
+	if result.Withheld == 0 && !slices.Contains(result.Classes, chain.Unanswered) && len(result.Classes) >= b.tookLately(now) {
+		b.relayTook, b.relayTookAt = len(result.Classes), now
 	}
+}
+
+func (b *broadcast) tookLately(now time.Duration) int {
+	if now-b.relayTookAt > relayTookLasts {
+		return 0
+	}
+	return b.relayTook
 }
