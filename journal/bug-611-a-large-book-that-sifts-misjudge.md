@@ -27,6 +27,19 @@ Two things had to change with the rate.
 
 **Cost.** Without a quota, a book of over 4,000 blocked stops, or of 200 in a moving market, now makes 64 checks a second for as long as it stays. Before, it made one. A provider that bills by the call will show that.
 
+`kestrel bench --case R8 --chain-model base` ran in turn at 70a418de and d67b08e3, three times each with new seeds, on a quiet machine of 32 cores. The later commit has other fixes too. No order was lost or refused, and the audits were clean.
+
+| | 70a418de | d67b08e3 |
+|---|---|---|
+| `R2` alone, wait | 12.7, 12.7 and 12.6 s | 13.7, 12.7 and 12.9 s |
+| The crowd fired a minute before | 17.7, 20.4 and 18.8 s | 16.5, 17.0 and 16.1 s |
+| The crowd fires with it | 28.3, 29.0 and 27.8 s | 27.8, 26.9 and 27.8 s |
+| The price comes back, and limits are preconditions | 1.6 to 2.0 s | 1.8 to 2.3 s |
+| The same, with limits only in the calls | 4.6 to 5.0 s | 4.6 to 5.2 s |
+| RPC calls a second, with the crowd | 127 to 150 | 313 to 325 |
+
+So sound orders wait no longer, and the calls have more than doubled. The first case with the crowd still misses 1.2 times `R2`.
+
 | Option, not built | Verdict |
 |---|---|
 | Still more checks | Version 7 did that, and they used up the quota for as long as the stops stayed. |
