@@ -10,8 +10,9 @@ import (
 // A trigger that rests behind its feed's update call shares a call of the lens only with that feed's others. So a read costs a call
 // for each such feed, and a quota may never pay for one of many in time. See journal/bug-997-many-feeds-behind-a-quota.md.
 
-// For feedsRationedFor after the budget has failed a prompt read of more, only fewFeeds are near, and the sweep reads as many at a time.
-const fewFeeds, feedsRationedFor = 8, time.Minute
+// After the budget has failed a prompt read of more, only fewFeeds are near, and the sweep reads as many at a time.
+// That lasts for shortestRation, and twice as long each time that such a read fails again.
+const fewFeeds, shortestRation, longestRation = 8, time.Second, time.Minute
 
 // feedPlaces bounds the feeds whose update calls some reads make. If nil, it bounds nothing.
 type feedPlaces struct {
@@ -31,11 +32,16 @@ func (f *feedPlaces) admits(one *probe) bool {
 	return true
 }
 
-// rationFeeds follows a prompt read that has lacked the budget.
-func (p *probes) rationFeeds() {
+// rationFeeds follows a prompt read, which may have lacked the budget.
+func (p *probes) rationFeeds(lacked bool) {
 	places := feedPlaces{most: fewFeeds}
-	if slices.ContainsFunc(p.prompt, func(one *probe) bool { return !places.admits(one) }) {
-		p.feedsRationedUntil = p.now + feedsRationedFor
+	switch {
+	case p.now < p.feedsRationedUntil, !slices.ContainsFunc(p.prompt, func(one *probe) bool { return !places.admits(one) }):
+	case lacked:
+		p.feedsRationedFor = min(max(2*p.feedsRationedFor, shortestRation), longestRation)
+		p.feedsRationedUntil = p.now + p.feedsRationedFor
+	default:
+		p.feedsRationedFor = 0
 	}
 }
 

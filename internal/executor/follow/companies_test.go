@@ -83,6 +83,17 @@ func TestManyFeedsAreReadAtEachBlockOnceTheQuotaPaysForThem(t *testing.T) {
 	r.allFireWithin(passTime)
 }
 
+func TestABriefLackOfQuotaRationsFeedsBriefly(t *testing.T) {
+	r := newFeedsRig(t, 1000, 8)
+	r.run(10 * time.Second)
+	r.calls = 0
+	r.run(2 * time.Second)
+	r.calls = 1000
+	r.run(5 * time.Second)
+	r.drift(20)
+	r.allFireWithin(passTime)
+}
+
 func TestOpenBug997StopsOnManyFeedsFireBehindATinyQuota(t *testing.T) {
 	knownbug.Expect(t, 997, "have not fired")
 	r := newFeedsRig(t, 5, 1)

@@ -50,6 +50,8 @@ type probes struct {
 	unread bool
 	// thriftyUntil is for how long the budget counts as short, and feedsRationedUntil as too short for many feeds.
 	thriftyUntil, feedsRationedUntil time.Duration
+	// feedsRationedFor is the length of the last such ration, or zero if a read of many feeds has passed since.
+	feedsRationedFor time.Duration
 	// viewGas is the chain's. See chain.Profile.
 	viewGas  uint32
 	rotation rotation
@@ -198,9 +200,7 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 			}
 		}
 	}
-	if lacked {
-		p.rationFeeds()
-	}
+	p.rationFeeds(lacked)
 }
 
 func (p *probes) takeNear(one *probe, answer *chain.Answer, seen *wire.Observation) {
