@@ -11,8 +11,8 @@ import (
 // for each such feed, and a quota may never pay for one of many in time. See journal/bug-997-many-feeds-behind-a-quota.md.
 
 // After the budget has failed a prompt read of more, only fewFeeds are near, and the sweep reads as many at a time.
-// That lasts for shortestRation, and twice as long each time that such a read fails again.
-const fewFeeds, shortestRation, longestRation = 8, time.Second, time.Minute
+// That lasts for trialRation, and for longRation once the budget is seen to pay for few. One that pays for nothing may only have a hiccup.
+const fewFeeds, trialRation, longRation = 8, 2 * time.Second, time.Minute
 
 // feedPlaces bounds the feeds whose update calls some reads make. If nil, it bounds nothing.
 type feedPlaces struct {
@@ -36,12 +36,15 @@ func (f *feedPlaces) admits(one *probe) bool {
 func (p *probes) rationFeeds(lacked bool) {
 	places := feedPlaces{most: fewFeeds}
 	switch {
-	case p.now < p.feedsRationedUntil, !slices.ContainsFunc(p.prompt, func(one *probe) bool { return !places.admits(one) }):
-	case lacked:
-		p.feedsRationedFor = min(max(2*p.feedsRationedFor, shortestRation), longestRation)
-		p.feedsRationedUntil = p.now + p.feedsRationedFor
+	case p.now < p.feedsRationedUntil:
+		p.paysForFewFeeds = !lacked
+	case !slices.ContainsFunc(p.prompt, func(one *probe) bool { return !places.admits(one) }):
+	case !lacked:
+		p.paysForFewFeeds = false
+	case p.paysForFewFeeds:
+		p.feedsRationedUntil = p.now + longRation
 	default:
-		p.feedsRationedFor = 0
+		p.feedsRationedUntil = p.now + trialRation
 	}
 }
 

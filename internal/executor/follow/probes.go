@@ -50,8 +50,8 @@ type probes struct {
 	unread bool
 	// thriftyUntil is for how long the budget counts as short, and feedsRationedUntil as too short for many feeds.
 	thriftyUntil, feedsRationedUntil time.Duration
-	// feedsRationedFor is the length of the last such ration, or zero if a read of many feeds has passed since.
-	feedsRationedFor time.Duration
+	// paysForFewFeeds means that the last prompt read of such a ration had its budget, and that none of many feeds has had it since.
+	paysForFewFeeds bool
 	// viewGas is the chain's. See chain.Profile.
 	viewGas  uint32
 	rotation rotation
