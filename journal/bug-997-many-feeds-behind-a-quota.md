@@ -7,7 +7,7 @@
 **Cause.** A guarded trigger rests behind its feed's update call, so each feed is an `eth_call` of its own. All near triggers share one read of 1 s, which the quota could never pay for.
 A read that lacks budget is not split, since a call of the lens costs the same whatever it holds. That is untrue of feeds.
 
-**Fix.** When such a read of over eight feeds lacks the budget, feeds are rationed for a minute. Only eight are near, or two while the sweep is behind, as with direct calls.
+**Fix.** When such a read of over eight feeds lacks the budget, feeds are rationed. Only eight are near, or two while the sweep is behind, as with direct calls.
 The sweep reads the rest in turn: eight that are due and eight that are hurried, and no more until those are answered. Nothing changes while the quota pays.
 
 | Attempt, on real processes at 100 calls a second | Stops with no source | Stops on feeds |
@@ -19,9 +19,13 @@ The sweep reads the rest in turn: eight that are due and eight that are hurried,
 
 Each is one run.
 
+**For how long.** At first it was always a minute. A second tester, a model, showed that 2 s of 429s then made 500 feeds fire up to 21 s late, where the release took 0.9 s.
+A span that doubled from 1 s (ae9feee0) mended that, but behind a real quota each retry undid the sweep's round, and stops waited up to 42 s.
+So a ration lasts 2 s, and a minute once the reads of few feeds are paid for while that of many is not. The hiccup's stops fire in 0.9 s again. Behind the quota two runs gave at most 3.2 and 8.6 s, and one with the fixed minute 9.5 s.
+
 **Cost.** Once a minute the whole read is tried again, and every near trigger waits a second or more for it. While feeds are rationed, a call that many orders share may be swept, and not read at every block.
 
 **What is left.** With 60 feeds at 25 calls a second, the stops with no source now fire in 0.3 s, but 18 of 20 on feeds did not in 48 s. Following the blocks seems to leave the sweep only its twentieth of that quota. I did not trace it.
 
-**Tests.** `TestManyFeedsBehindAQuotaBlindNoTrigger` fails without the fix, and `TestManyFeedsAreReadAtEachBlockOnceTheQuotaPaysForThem` shows that rationing ends.
+**Tests.** `TestManyFeedsBehindAQuotaBlindNoTrigger` fails without the fix, and `TestManyFeedsAreReadAtEachBlockOnceTheQuotaPaysForThem` and `TestABriefLackOfQuotaRationsFeedsBriefly` show that rationing ends.
 `TestOpenBug997StopsOnManyFeedsFireBehindATinyQuota` is expected to fail.
