@@ -24,6 +24,6 @@ Counting only sends that are in no block yet needed no timer, but on quick block
 
 **Not built.** A bound from the known quota alone: one that is not stated shows only after the first burst has been signed. Sparing the relays the no-ops of calls that they never had: a new holder cannot know which those are.
 
-**Cost.** Without a stated quota, each burst on a private chain starts with 120 slots over all lanes, and takes a send's round trip for each fourfold. A relay that takes under 3 sends a second, and whose quota is not stated, can still cost some of those 120 their tries. Their nonces close in time.
+**Cost.** Without a stated quota, each burst on a private chain starts with 120 slots over all lanes, and takes a send's round trip for each fourfold. On a busy host, 2,000 orders on 16 keys 100 ms away were mined after a median of 2.0 s, against 0.7 to 1.2 s in version 8. A relay that takes under 3 sends a second, and whose quota is not stated, can still cost some of those 120 their tries. Their nonces close in time.
 
 **Tests.** `TestALaneSignsNoMoreThanItsRelaysQuotaCarries` and `TestNoopsDoNotQueueForARelaysQuota` failed first. The simulation's relays have no quota, which is why no seed showed it.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/slot"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -128,6 +129,22 @@ func TestAnEarlierBurstGivesNoRoomBeyondARelaysQuota(t *testing.T) {
 	r.pace = 1
 	if r.run(5 * time.Second); r.state.Lane.Mined != r.state.Lane.Next || r.relayRoom() > relayQueueSeconds {
 		t.Errorf("%d of %d nonces are mined, and it has room for %d", r.state.Lane.Mined, r.state.Lane.Next, r.relayRoom())
+	}
+}
+
+func TestOpenBug986ARelayThatSwallowsCallsLiftsNoBound(t *testing.T) {
+	knownbug.Expect(t, 986, "got a no-op")
+	r := newPrivateRig(t, simulatedID)
+	r.pace = 1 // That of the sound relay. The other acknowledges all the rest.
+	mines, began := r.mines, r.clock
+	r.mines = func(o *order.Order) bool {
+		return mines(o) && (r.public[o.Nonce] || time.Duration(o.Nonce)*time.Second <= r.clock-began)
+	}
+	for r.clock < began+time.Minute {
+		r.offer(maxWindow)
+	}
+	if len(r.whys) > 0 {
+		t.Errorf("%d calls got a no-op", len(r.whys))
 	}
 }
 
