@@ -189,7 +189,7 @@ func (s Shelf) nameOf(file dayFile) string { return s.prefix + string(file) + da
 func (a *archiver) readDays(ctx context.Context, from polled, index index, drafts map[dayFile]*draft, due order.Time) (offer dayOffer, _ error) {
 	days := &dayRequest{Digests: map[dayFile]uint64{}, Due: due, DueFrom: a.dueFrom}
 	for file, was := range index {
-		if days.Digests[file] = was.Digest; was.Lost > 0 {
+		if days.Digests[file] = was.Digest; was.Lost > 0 || was.Astray > 0 {
 			days.Again = append(days.Again, file)
 		}
 	}

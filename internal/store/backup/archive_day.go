@@ -123,7 +123,7 @@ func contentOf(file *os.File) (*io.SectionReader, error) {
 func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *draft, index index) (now written, _ error) {
 	name := shelf.nameOf(d.file)
 	was, there := index[d.file]
-	old := &oldLines{draft: d, ends: func(keys []string) (ends []ledger.End, err error) {
+	old := &oldLines{draft: d, strays: strays{}, ends: func(keys []string) (ends []ledger.End, err error) {
 		err = a.askOf(ctx, from, request{Ends: keys}, func(said answer, _ io.Reader) error { ends = said.Ends; return nil })
 		return ends, err
 	}}
@@ -137,7 +137,7 @@ func (a *archiver) replace(ctx context.Context, shelf Shelf, from polled, d *dra
 			}
 		}
 	}
-	if now = (written{Size: was.Size, Lost: old.lost, Shrunk: old.shrunk, Found: old.kept}); old.sum == d.sum {
+	if now = (written{Size: was.Size, Lost: old.lost, Shrunk: old.shrunk, Astray: old.astray, Found: old.kept}); old.sum == d.sum {
 		return now, shelf.expectSize(ctx, name, was.Size)
 	}
 	content, err := d.finish()

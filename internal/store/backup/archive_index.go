@@ -33,8 +33,10 @@ type written struct {
 	Size   int64
 	// Lost counts the lines whose keys the store had not ended, as after a restore. They may yet end on another day.
 	Lost int `json:",omitempty"`
-	// Shrunk counts the lines whose orders had shrunk.
+	// Shrunk counts the lines whose orders had shrunk on its day.
 	Shrunk int `json:",omitempty"`
+	// Astray counts those whose orders had shrunk on another day, which lacked them. That day may yet be put back.
+	Astray int `json:",omitempty"`
 	// Found are the lines that stand for orders which a recovery has found, or has seen end again, on a later day.
 	Found map[string]ledger.Trade `json:",omitempty"`
 }

@@ -102,11 +102,12 @@ type oldLines struct {
 	*draft
 	ends func(keys []string) ([]ledger.End, error)
 	// has holds the keys whose lines are decided, or are about to be.
-	has map[keyHash]bool
-	sum uint64
-	// These become the file's Lost, Shrunk and Found.
-	lost, shrunk int
-	kept         map[string]ledger.Trade
+	has    map[keyHash]bool
+	sum    uint64
+	strays strays
+	// These become the file's Lost, Shrunk, Astray and Found.
+	lost, shrunk, astray int
+	kept                 map[string]ledger.Trade
 }
 
 // carryOver takes in a day's spares, and then its file if that is there.
@@ -130,7 +131,15 @@ func (old *oldLines) carryOver(ctx context.Context, shelf Shelf, there bool) err
 	if !there {
 		return nil
 	}
-	return eachEnd(old.unsent(shelf.lines(ctx, shelf.nameOf(old.file))), old.ends, old.settle)
+	if err := eachEnd(old.unsent(shelf.lines(ctx, shelf.nameOf(old.file))), old.ends, old.settle); err != nil {
+		return err
+	}
+	sole, _, err := old.strays.sole(ctx, shelf)
+	for _, l := range sole {
+		err = cmp.Or(err, old.write(l.text))
+	}
+	old.astray = len(sole)
+	return err
 }
 
 // unsent returns the lines that the store must be asked about.
@@ -158,7 +167,10 @@ func (old *oldLines) settle(l *line, end ledger.End) error {
 	switch {
 	case end.At == 0:
 		old.lost++
-	case end.Shrunk: // Even on another day, where another history's line has replaced its own. No store can write that again.
+	case end.Shrunk && old.file.homeOf(end) != old.file:
+		old.strays.add(old.file.homeOf(end), l)
+		return nil
+	case end.Shrunk:
 		old.shrunk++
 	case fileOf(end.At, false).day() == old.file.day():
 	case fileOf(end.At, false).day() > old.file.day() && l.outdoes(end.Trade()):
