@@ -11,6 +11,7 @@ The seeds from 900000 ran at d90f0429, and `TestOpenBug563ShardedStormsEndInTime
 | `TestGuardedShardedSeeds` 700094 | A fence's no-op left a gap for 60 s. | Two shards' fences filled 2 s blocks of 1.8 million gas, and the base fee rose at every block. |
 | `TestGuardedShardedSeeds` 900027 | The checker found no cause for a no-op that tried a tip. | It was its shard's third in 0.6 s, just after a floor on tips. Either the trial or the checker's rule is wrong. It costs one no-op. |
 | `TestGuardedSeeds` 801850 | A carrier was blamed as `unincludable`, though no miner saw it. | A node refused every send for its own cap, for 25 s. That counts against the order, and the checker allows it only for a call too large for a block. It is now [bug 582](bug-582-one-nodes-cap.md). |
+| `TestSeeds` 320, in version 9 | A call that waited behind another got its no-op after 22.6 s, and should have had 24. | Its lane counted 28 s, while a store's clock jumped by hours. That is all that is known. The seed draws another run in version 8. |
 
 **Behind relays, about one run in a hundred fails.** It was 11 of 1,125 for `TestPrivateSeeds` from seed 800000. Either an order is `delayed` twice after the faults have ended, or the run never settles.
 I first suspected [bug 503's fix](bug-503-blamed-after-a-spike.md), which charges fewer tries. But of the first 600 of those seeds, the same six fail at 713c57ee.

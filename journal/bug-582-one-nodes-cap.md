@@ -26,4 +26,4 @@ Once any endpoint has refused a call for its content, it is `unincludable` only 
 
 **What is left.** The words are the holder's own, so a new holder starts without them. [Bug 896](bug-896-a-dropped-call-is-charged.md) covers an endpoint that acknowledges and drops, where its pool shows that.
 
-**The checker** required that a miner had seen any call that is blamed. A chain's only node is a quorum, and its cap turns a call away unseen. `TestTreasurySeeds` seed 3 came to draw that, so the checker now allows this one case.
+**The checker** required that a miner had seen any call that is blamed. A chain's only node is a quorum, and its cap turns a call away unseen. `TestTreasurySeeds` seed 3 came to draw that, so the checker now allows this one case, for a call that the node did refuse.

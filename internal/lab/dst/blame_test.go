@@ -20,7 +20,7 @@ func (k *checker) auditBlame(o *order.Order) {
 		}
 	}
 	require(stoodFirst, "%s is blamed, and never stood first in its lane: %v", o.Spec.Key, *o.Failure)
-	refusedByAll := len(c.nodes) == 1 && c.feeCapped != nil // A node's cap turns a call away before the chain has seen it.
+	refusedByAll := len(c.nodes) == 1 && slices.Contains(c.overCap, o.Slot()) // A node's cap turns a call away before the chain has seen it.
 	require(tooLarge || refusedByAll || slices.ContainsFunc(c.seen[o.Slot()], calls), "%s is blamed, and no miner saw it: %v", o.Spec.Key, *o.Failure)
 }
 

@@ -6,7 +6,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/params"
 
+	"github.com/ethereum/go-ethereum/core/types"
+
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -15,6 +18,8 @@ type callFaults struct {
 	// gasCapped nodes give a call too little gas, and feeCapped refuses every send for its own cap.
 	gasCapped bool
 	feeCapped *node
+	// overCap has the slots whose call that node has refused.
+	overCap []order.Slot
 	// unreadable nodes refuse to run any trade.
 	unreadable bool
 	// refusesCode means that a trade reverts for a sender that has code, as each has in a sift.
@@ -47,6 +52,13 @@ func (c *modelChain) sendTo(n *node, id order.LaneID, raws [][]byte) chain.Sent 
 	c.requireNoLeak(id, raws)
 	if n != c.feeCapped {
 		return n.send(id.Signer, raws)
+	}
+	for _, raw := range raws {
+		var tx types.Transaction // The chain's own decoding would count it as seen.
+		must.Succeed(tx.UnmarshalBinary(raw))
+		if slot := (order.Slot{Lane: id, Nonce: order.Nonce(tx.Nonce())}); *tx.To() != id.Signer && !slices.Contains(c.overCap, slot) {
+			c.overCap = append(c.overCap, slot)
+		}
 	}
 	sent := n.send(id.Signer, nil)
 	sent.Classes = slices.Repeat([]chain.Class{chain.NodeLimit}, len(raws))
