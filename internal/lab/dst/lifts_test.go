@@ -26,10 +26,13 @@ type lifts struct {
 	// doomed are the stopped ones that a lift has covered, with the entry that set its suspension. forfeit are the touched ones.
 	doomed  map[*record]uint64
 	forfeit map[*record]bool
+	// idle are the plain stops whose tries were mined in vain while nothing covered them. It is false for one that may have been due since.
+	idle map[order.ID]bool
 }
 
 func (l lifts) clone() lifts {
 	l.made, l.stopped, l.touched, l.doomed, l.forfeit = slices.Clip(l.made), maps.Clone(l.stopped), maps.Clone(l.touched), maps.Clone(l.doomed), maps.Clone(l.forfeit)
+	l.idle = maps.Clone(l.idle)
 	return l
 }
 
@@ -39,8 +42,44 @@ func anyCovers(suspensions []*order.Suspension, o *order.Order) bool {
 
 // isStopped takes a suspended order. Of one that is held, only its terms show that it would be queued.
 func (l *lifts) isStopped(o *order.Order) bool {
+	if l.idle[o.ID] && awaitsFinalityInVain(o) {
+		return false
+	}
 	held := o.Hold != 0 && o.Spec.Trigger == nil && o.Spec.After == "" && o.Spec.NotBefore <= l.at
 	return !o.Ended() && (o.State == order.Queued || o.Blocked() || held || o.HasSlot() && !o.IsCarrier() && !o.FillsFence())
+}
+
+func awaitsFinalityInVain(o *order.Order) bool {
+	return o != nil && o.Spec.Trigger != nil && !o.IsMember() && o.State == order.Included &&
+		(o.Inclusion.Outcome == order.CallReverted || o.Inclusion.Outcome == order.NoopMined)
+}
+
+// noteIdle takes an entry's changes, and its readings. The log does not say whether it heeded those.
+func (k *checker) noteIdle(command *ledger.Command, changes []ledger.Change, either, now []*order.Suspension) {
+	l := &k.lifts
+	for _, change := range changes {
+		if o := change.New; k.version >= order.MarksDueFrom && awaitsFinalityInVain(o) && !awaitsFinalityInVain(change.Old) {
+			delete(l.idle, o.ID)
+			if !anyCovers(l.standing, o) || !anyCovers(now, o) {
+				l.idle[o.ID] = !anyCovers(either, o)
+			}
+		}
+	}
+	for _, op := range command.Ops {
+		for id := range l.idle {
+			r := k.byID[id]
+			if op.Observation == nil || r == nil || r.order().Spec.Trigger == nil || !anyCovers(either, r.order()) {
+				continue
+			}
+			trigger := r.order().Spec.Trigger
+			fires := func(read wire.Reading) bool {
+				return read.Probe == trigger.Probe.Digest() && trigger.Holds(&read.Value)
+			}
+			if slices.ContainsFunc(op.Observation.Readings, fires) {
+				l.idle[id], l.touched[r] = false, true
+			}
+		}
+	}
 }
 
 // noteLift takes a lift that was granted, before its entry's changes.
@@ -56,14 +95,15 @@ func (k *checker) noteLift(lift *wire.Lift) {
 }
 
 // auditLifts takes an entry whose changes have been audited. earlier is how many lifts had been made before it.
-func (k *checker) auditLifts(state *ledger.Ledger, changes []ledger.Change, earlier int, at order.Time) {
+func (k *checker) auditLifts(state *ledger.Ledger, command *ledger.Command, changes []ledger.Change, earlier int) {
 	l, now := &k.lifts, state.Suspensions()
-	l.at = at
+	l.at = command.Time
 	if l.stopped == nil {
 		l.stopped, l.touched, l.doomed, l.forfeit = map[*record]bool{}, map[*record]bool{}, map[*record]uint64{}, map[*record]bool{}
+		l.idle = map[order.ID]bool{}
 	}
 	either := slices.Concat(l.standing, now, k.suspensions)
-	if len(either) == 0 {
+	if k.noteIdle(command, changes, either, now); len(either) == 0 {
 		return
 	}
 	var changed []*record
@@ -93,7 +133,10 @@ func (k *checker) auditLifts(state *ledger.Ledger, changes []ledger.Change, earl
 	}
 	for _, r := range changed {
 		if o := r.order(); o != nil && l.isStopped(o) && anyCovers(now, o) && !r.isTopUp() {
-			l.stopped[r], l.touched[r] = true, true
+			l.touched[r] = true
+			if _, wasIdle := l.idle[o.ID]; !wasIdle || !awaitsFinalityInVain(o) {
+				l.stopped[r] = true
+			}
 		} else if o != nil {
 			l.look(r, o, either)
 		}
@@ -252,6 +295,48 @@ func TestAnOrderWhoseTryComesToNothingAfterALiftGetsNoOther(t *testing.T) {
 		c.shunned = nil
 		w.fails(order.Cancelled, spec)
 	})
+}
+
+// Bug 964.
+func TestALiftTakesAStopThatRevertedBeforeItsSuspensionOnlyIfItFiresUnderIt(t *testing.T) {
+	t.Parallel()
+	for name, story := range map[string]struct{ fires, final bool }{
+		"rests": {}, "rests and is final": {final: true}, "fires": {fires: true}, "fires and is final": {true, true},
+	} {
+		for route, option := range map[string]func(*world){"plain": func(*world) {}, "guarded": guarded} {
+			t.Run(name+"/"+route, func(t *testing.T) {
+				scenario(t, publicPool, func(w *world, c *modelChain) {
+					stop := w.newOrder(c, 0)
+					stop.Trigger, stop.Call, stop.RetryReverts, stop.Once = priceIs(order.Eq, -1), w.call(trade, 0, -1), 1, false
+					c.price, c.shunned = -1, everything
+					w.submit(stop)
+					w.awaitState(order.Sent, stop)
+					c.price, c.shunned = -2, nil
+					w.await("its revert", func() bool { return c.head.nonces[keyOf(w.lanes[0].Signer)] > 0 })
+					w.movePrice(c, 1)
+					w.run(3 * time.Second)
+					w.suspend(order.Suspension{Name: "all", ChainID: c.ID})
+					w.replaceLeaderAfter(0)
+					if w.run(5 * time.Second); story.fires {
+						w.movePrice(c, -1)
+						w.run(2 * time.Second)
+						w.movePrice(c, 1)
+					}
+					require(w.order(stop).HasSlot() != w.order(stop).Spec.Guarded, "it is %s", w.order(stop).State)
+					if story.final {
+						w.run(130 * blockTime)
+					}
+					w.cancelAll()
+					if c.price = -1; !story.fires {
+						w.confirms(stop)
+						return
+					}
+					w.awaitState(order.Failed, stop)
+					require(w.order(stop).CancelledBy == lifter, "it ends with %v", w.order(stop).Failure)
+				}, option, farFromFinal)
+			})
+		}
+	}
 }
 
 // Bug 963.

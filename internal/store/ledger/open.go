@@ -43,6 +43,7 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 	l.watches.load(disk)
 	l.loadChains()
 	l.loadResidentOrders(l.loadLanes())
+	l.loadIdle()
 	l.skipIdleReviews()
 	return l, nil
 }

@@ -71,6 +71,7 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 		l.showClients(old.Seconded(), shown)
 		fresh.Told = shown.Told
 	}
+	l.listIdle(old, fresh)
 	l.reindex(old, fresh)
 	l.report(old, fresh)
 	switch {

@@ -1538,6 +1538,63 @@ func (z *halts) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *idleStop) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Order.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Order")
+		return
+	}
+	o = msgp.AppendBool(o, z.Read)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *idleStop) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Order.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Order")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Read, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Read")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *idleStop) Msgsize() (s int) {
+	s = 1 + z.Order.Msgsize() + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *laneRecord) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 24
@@ -2159,8 +2216,8 @@ func (z *lostCall) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 23
-	o = append(o, 0xdc, 0x0, 0x17)
+	// array header, size 24
+	o = append(o, 0xdc, 0x0, 0x18)
 	o = msgp.AppendUint64(o, z.Applied)
 	o, err = z.LastOrder.MarshalMsg(o)
 	if err != nil {
@@ -2271,6 +2328,17 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "LastTries", za0008)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.IdleStops)))
+	for za0009 := range z.IdleStops {
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.IdleStops[za0009].Order.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "IdleStops", za0009, "Order")
+			return
+		}
+		o = msgp.AppendBool(o, z.IdleStops[za0009].Read)
 	}
 	return
 }
@@ -2616,6 +2684,53 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0011 uint32
+		zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "IdleStops")
+			return
+		}
+		if cap(z.IdleStops) >= int(zb0011) {
+			z.IdleStops = (z.IdleStops)[:zb0011]
+		} else {
+			z.IdleStops = make([]idleStop, zb0011)
+		}
+		for za0009 := range z.IdleStops {
+			var zb0012 uint32
+			zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "IdleStops", za0009)
+				return
+			}
+			for zb0012 > 0 {
+				bts, err = z.IdleStops[za0009].Order.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IdleStops", za0009, "Order")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				z.IdleStops[za0009].Read, bts, err = msgp.ReadBoolBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IdleStops", za0009, "Read")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
+				for ; zb0012 > 0; zb0012-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2661,6 +2776,10 @@ func (z *meta) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0008 := range z.LastTries {
 		s += z.LastTries[za0008].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0009 := range z.IdleStops {
+		s += 1 + z.IdleStops[za0009].Order.Msgsize() + msgp.BoolSize
 	}
 	return
 }

@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -io=false -tests=false -unexported -o records.gen.go
 //msgp:replace common.Address with:packedAddress
 //msgp:replace common.Hash with:packedHash
-//msgp:vartuple lastTries ShrunkDay lostCall meta laneRecord laneStart block group chainRecord Coverage Outside doubt alarm move halts causeRecord
+//msgp:vartuple idleStop lastTries ShrunkDay lostCall meta laneRecord laneStart block group chainRecord Coverage Outside doubt alarm move halts causeRecord
 
 type (
 	packedAddress [20]byte
@@ -62,6 +62,15 @@ type meta struct {
 	Lifts []wire.Lift
 	// LastTries has those of the lifts that cancelled, from version 9, until their lanes are long past them.
 	LastTries []lastTries
+	// IdleStops are kept from version 9, by ID.
+	IdleStops []idleStop
+}
+
+// idleStop is a plain stop whose try was mined in vain while nothing covered it, and is not final. It has not fired under a suspension since.
+type idleStop struct {
+	Order order.ID
+	// Read means that it is in the index of triggers.
+	Read bool
 }
 
 // lastTries are the slots before Next. An order that is in one of them, and that the lifted suspension covers, gets no further try.

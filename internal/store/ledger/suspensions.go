@@ -88,6 +88,7 @@ func (l *Ledger) suspend(asked *order.Suspension) error {
 		}
 	}
 	l.putSuspension(len(l.meta.Suspensions), &s)
+	l.readIdle(&s)
 	return nil
 }
 
@@ -191,7 +192,7 @@ func (l *Ledger) noteLastTries(s *order.Suspension) {
 func (l *Ledger) liftAfter(o *order.Order, slot order.Slot) *order.Suspension {
 	for _, last := range l.meta.LastTries {
 		signedBefore := slices.ContainsFunc(last.Next, func(next order.Slot) bool { return next.Lane == slot.Lane && slot.Nonce < next.Nonce })
-		if signedBefore && isClients(o) && last.Lifted.MayCancel(o.Spec) {
+		if signedBefore && isClients(o) && last.Lifted.MayCancel(o.Spec) && (!l.isIdle(o) || last.Lifted.DueIn(o, l.now) != 0) {
 			return last.Lifted
 		}
 	}
@@ -225,7 +226,7 @@ func (l *Ledger) markDue(old, fresh *order.Order) {
 	}
 	var dueIn uint64
 	if old != nil {
-		if s := l.SuspensionOf(old.Spec); s != nil && old.HasSlot() { // Its try has come to nothing.
+		if s := l.SuspensionOf(old.Spec); s != nil && old.HasSlot() && !l.isIdle(old) { // Its try has come to nothing.
 			dueIn = s.Since
 		} else if s != nil {
 			dueIn = s.DueIn(old, l.now)

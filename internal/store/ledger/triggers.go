@@ -237,7 +237,11 @@ func (l *Ledger) fireAmong(orders func(*watch) *btree.BTreeG[threshold], most in
 		})
 	}
 	for _, f := range fired {
-		l.fireAs(f.order, f.reading, at, block)
+		if place, idle := l.findIdle(f.order); idle {
+			l.fireIdle(place, f.order)
+		} else if !f.order.HasSlot() { // Else it was idle, and an earlier reading has fired it.
+			l.fireAs(f.order, f.reading, at, block)
+		}
 	}
 	return len(fired)
 }
