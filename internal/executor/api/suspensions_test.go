@@ -141,3 +141,26 @@ func TestAReportHasNoPassFromAnEarlierSuspension(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+// Bug 965.
+func TestALiftThatOneShardRefusesSaysSoAndThatTheOthersHaveIt(t *testing.T) {
+	var thirdFails atomic.Bool
+	r := newRig(t, 3)
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		o := overviewOf(shard)
+		switch o.Versions.Cluster = order.MarksDueFrom; {
+		case shard == 1 && request.Lift != nil:
+			return &wire.Reply{Problem: wire.Denied, Detail: "the shard is recovering"}
+		case shard == 2 && request.Lift != nil && thirdFails.Load():
+			return nil
+		}
+		return &wire.Reply{Overview: o}
+	})
+	const body = `{"name":"s","set_in":[7,7,7],"orders":"cancel"}`
+	got := r.expect("POST /v1/suspensions/lift", body, http.StatusConflict, client.CodeConflict)
+	if want := "shards [0 2] have the change, but shard 1 refuses it: the shard is recovering"; got.problem.Detail != want {
+		t.Errorf("got %s", got.body)
+	}
+	thirdFails.Store(true)
+	r.expect("POST /v1/suspensions/lift", body, http.StatusGatewayTimeout, client.CodeOutcomeUnknown)
+}
