@@ -14,16 +14,16 @@ const (
 	SiftTimeout = 4 * time.Second
 	// One that takes slowSift was too large, since checks may have waited behind it at its endpoint.
 	slowSift = SiftTimeout / 2
-	// A sift holds at most so many probes or orders, and bytes.
-	siftItems, siftBytes = 1000, 1 << 20
+	// A sift holds at most so many probes or orders.
+	siftItems = 1000
 )
 
 // SiftLimit learns how large one kind of sift may be, since nothing else tells what its calls cost.
 type SiftLimit struct{ items halving.Timed }
 
-// Load returns that of a new sift.
-func (l *SiftLimit) Load(now time.Duration) SiftLoad {
-	return SiftLoad{most: min(l.items.Most(now), siftItems), began: now}
+// Load returns that of a new sift, which takes no more once it has so many bytes.
+func (l *SiftLimit) Load(bytes int, now time.Duration) SiftLoad {
+	return SiftLoad{most: min(l.items.Most(now), siftItems), mostBytes: bytes, began: now}
 }
 
 // Learn takes a sift's answer, which has no lists if it was lost.
@@ -40,8 +40,8 @@ func (l *SiftLimit) Binds(now time.Duration) bool { return l.items.Most(now) < s
 
 // SiftLoad measures a sift as it is filled.
 type SiftLoad struct {
-	most, items, orders, bytes int
-	began                      time.Duration
+	most, mostBytes, items, orders, bytes int
+	began                                 time.Duration
 	// behind has the lists of feeds whose updates its reads follow.
 	behind map[string]bool
 }
@@ -63,7 +63,10 @@ func (l *SiftLoad) add(bytes int, behind []order.Feed) {
 }
 
 // HasRoom reports whether it may take another.
-func (l *SiftLoad) HasRoom() bool { return l.items < l.most && l.bytes < siftBytes }
+func (l *SiftLoad) HasRoom() bool { return l.items < l.most && l.bytes < l.mostBytes }
+
+// Copies returns how often it may hold one order.
+func (l *SiftLoad) Copies(spec *order.Spec) int { return max(l.mostBytes/spec.Msgsize(), 1) }
 
 // Calls is about how many it takes, with its canaries. Each list of feeds takes one for its conditions, and one for its orders' calls.
 func (l *SiftLoad) Calls() int {

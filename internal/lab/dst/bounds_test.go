@@ -42,7 +42,7 @@ func (w *world) auditEntry(command *ledger.Command) {
 // and what a node can read how large a sift.
 func (w *world) auditFrame(from *process, m *wire.Message, size int) {
 	limit := link.MaxFrame
-	if from.Role == pki.Store && m.Reply == nil && m.Sift == nil {
+	if from.Role == pki.Store && m.Reply == nil {
 		limit = w.scaled(limit)
 	}
 	require(size <= limit, "a message of %d bytes is too large for a link", size)

@@ -1,6 +1,7 @@
 package blocked
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -29,8 +30,10 @@ type rig struct {
 	halted, misreads, misleads bool
 	// echoes makes them revert in sifts alone, just as they do below their price.
 	echoes bool
-	// keeper, unless zero, is one more than the place of the only address that may call. Each order takes stopTime of a sift.
-	keeper   int
+	// refuses, unless nil, says which addresses may not call.
+	refuses        func(place int) bool
+	looksAtKeyLast bool
+	// Each order takes stopTime of a sift.
 	stopTime time.Duration
 	orders   []*order.Order
 	pending  []*Sift
@@ -40,7 +43,8 @@ type rig struct {
 }
 
 func newRig() *rig {
-	return &rig{Book: New(), pace: Pace{Now: time.Second}, values: map[uint32]int64{}, wokenAt: map[order.ID]time.Duration{}}
+	pace := Pace{Now: time.Second, LastSigner: func(*order.Spec) int { return AnySender }, Bytes: 1 << 20}
+	return &rig{Book: New(), pace: pace, values: map[uint32]int64{}, wokenAt: map[order.ID]time.Duration{}}
 }
 
 func word(n int64) uint256.Int {
@@ -78,7 +82,7 @@ func (r *rig) find(spec *order.Spec, wrongly bool) wire.Sifting {
 		}
 		place++
 	}
-	found := wire.Sifting{Outcome: wire.SiftPasses, Glimpse: r.glimpse(&spec.Trigger.Probe)}
+	found := wire.Sifting{Outcome: wire.SiftPasses, Glimpse: r.glimpse(&cmp.Or(spec.Trigger, &fired).Probe)}
 	if price := spec.Call.Value.Uint64(); !spec.SkipSimulate && (r.halted || wrongly || price > 0 && r.values[0] < int64(price)) {
 		found.Outcome, found.Failure = wire.SiftReverts, order.Failure{Reason: order.SimulationReverted}
 		if r.halted {
@@ -97,7 +101,11 @@ func (r *rig) answer(f *Sift) *wire.Sifted {
 	}
 	for i, spec := range f.Orders {
 		found := r.find(spec, r.misreads || r.echoes)
-		if from := f.From[i]; r.keeper != 0 && from != r.keeper-1 && (from != AnySender || f.Turn%r.pace.Senders != r.keeper-1) {
+		from := f.From[i]
+		if from == AnySender && r.pace.Senders > 0 {
+			from = f.Turn % r.pace.Senders
+		}
+		if r.refuses != nil && r.refuses(from) && (!r.looksAtKeyLast || found.Outcome == wire.SiftPasses) {
 			found.Outcome, found.Failure = wire.SiftReverts, order.Failure{Reason: order.SimulationReverted, RevertData: "role"}
 		}
 		answer.Orders = append(answer.Orders, found)

@@ -42,6 +42,10 @@ type Pace struct {
 	CallTime time.Duration
 	// Senders is how many addresses the chain has.
 	Senders int
+	// LastSigner returns the place of the one that has last signed a call of an order's function, or AnySender.
+	LastSigner func(*order.Spec) int
+	// Bytes is the size past which a sift takes no more.
+	Bytes int
 }
 
 // job is what a sift is for. No job waits for another's answers.
@@ -83,9 +87,9 @@ type sifts struct {
 	// paidAt is when the quotas will have paid for all so far. lastJob had the last.
 	paidAt  time.Duration
 	lastJob job
-	// owedAt is when the piles may next have one, and pollAt when toPoll may, which can be nil.
+	// owedAt is when the piles may next have one, and pollAt when a poll may.
 	owedAt, pollAt time.Duration
-	toPoll         *stop
+	poll           poll
 	limits         [jobs]wire.SiftLimit
 	// Each job rests until its restUntil while other orders wait, and until its missedUntil in any case, which was for missedFor. turn counts its sifts.
 	restUntil, missedUntil, missedFor [jobs]time.Duration
@@ -136,7 +140,7 @@ func (b *Book) Next(pace Pace) *Sift {
 		if !b.mayAsk(j, pace) {
 			continue
 		}
-		f := Sift{Turn: b.turn[j] + 1, job: j, load: b.limits[j].Load(pace.Now), askedAt: pace.Now}
+		f := Sift{Turn: b.turn[j] + 1, job: j, load: b.limits[j].Load(pace.Bytes, pace.Now), askedAt: pace.Now}
 		if b.fill(&f, pace); len(f.probes)+len(f.stops) > 0 {
 			return b.ask(new(f), pace)
 		}
@@ -237,7 +241,7 @@ func (f *Sift) addStop(s *stop) bool {
 		spec = new(*spec)
 		spec.SkipSimulate, spec.GasLimit = true, 1
 	}
-	for _, from := range s.sendersOf(f.Turn) {
+	for _, from := range s.sendersOf(f.Turn, f.load.Copies(spec)) {
 		f.addOrder(s, spec, from)
 	}
 	return f.load.HasRoom()
@@ -267,16 +271,9 @@ func (b *Book) Take(f *Sift, answer *wire.Sifted, now time.Duration, wall order.
 		}
 	}
 	if f.job == pollSenders {
-		b.takePoll(f.stops[0], answer.Orders, now)
-	}
-	for from, to := 0, 0; from < len(f.stops); from = to {
-		s := f.stops[from]
-		for to < len(f.stops) && f.stops[to] == s {
-			to++
-		}
-		if b.has(s) {
-			b.judge(s, bestOf(answer.Orders[from:to]), answer.Block, now)
-		}
+		b.takePoll(answer.Orders)
+	} else {
+		b.judgeAll(f.stops, answer, now)
 	}
 	if rest := &b.missedFor[f.job]; answer.Told() {
 		*rest = 0
@@ -286,6 +283,19 @@ func (b *Book) Take(f *Sift, answer *wire.Sifted, now time.Duration, wall order.
 	}
 	if len(b.waking) == waking || f.job == siftOwed {
 		b.restUntil[f.job] = now + restFactor*(now-f.askedAt)
+	}
+}
+
+// judgeAll takes each stop's rehearsals together.
+func (b *Book) judgeAll(stops []*stop, answer *wire.Sifted, now time.Duration) {
+	for from, to := 0, 0; from < len(stops); from = to {
+		s := stops[from]
+		for to < len(stops) && stops[to] == s {
+			to++
+		}
+		if b.has(s) {
+			b.judge(s, bestOf(answer.Orders[from:to]), answer.Block, now)
+		}
 	}
 }
 

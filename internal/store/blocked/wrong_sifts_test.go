@@ -145,13 +145,66 @@ func TestAStopIsSiftedFromTheOneAddressThatMayCall(t *testing.T) {
 	const senders = 16
 	for keeper := range senders {
 		r := newRig()
-		r.pace.Senders, r.keeper, r.checkAt = senders, keeper+1, time.Hour
+		r.pace.Senders, r.refuses, r.checkAt = senders, func(from int) bool { return from != keeper }, time.Hour
 		stop := r.block("t", 100)
 		r.run(8 * time.Second)
 		r.values[0] = 100
 		if r.run(blockTime + time.Second); r.wokenAt[stop.ID] == 0 {
 			t.Errorf("it is still blocked with address %d as the keeper", keeper)
 		}
+	}
+}
+
+func TestTheKeeperIsFoundAgainWhereAVenueLooksAtTheKeyLast(t *testing.T) {
+	for keeper := range 16 {
+		r := newRig()
+		r.pace.Senders, r.refuses, r.looksAtKeyLast, r.checkAt = 16, func(from int) bool { return from != keeper }, true, time.Hour
+		r.block("stale", 500)
+		stops := []*order.Order{r.block("t", 100), r.block("t", 200)}
+		for _, stop := range stops {
+			r.run(pollLasts + 12*time.Second)
+			r.values[0] += 100
+			if r.run(blockTime + 2*time.Second); r.wokenAt[stop.ID] == 0 {
+				t.Errorf("at %d it is still blocked, with address %d as the keeper", r.values[0], keeper)
+			}
+		}
+	}
+}
+
+func TestStopsAreCountedByTheRevertOfAKeyThatMayCall(t *testing.T) {
+	for name, c := range map[string]struct {
+		refuses func(int) bool
+		signer  int
+	}{
+		"one key lacks the role":      {func(from int) bool { return from == 2 }, AnySender},
+		"only the last signer has it": {func(from int) bool { return from != 2 }, 2},
+	} {
+		r := newRig()
+		r.pace.Senders, r.refuses, r.pace.LastSigner = 4, c.refuses, func(*order.Spec) int { return c.signer }
+		for range 150 {
+			r.block("t", 100)
+		}
+		r.run(20 * time.Second)
+		if shown := r.View(r.wall()); len(shown) != 1 || shown[0].Manner != "" {
+			t.Errorf("where %s, they show as %+v", name, shown)
+		}
+	}
+}
+
+func TestNoSiftGrowsWithTheKeys(t *testing.T) {
+	r := newRig()
+	r.pace.Senders, r.refuses, r.checkAt = 64, func(from int) bool { return from != 63 }, time.Hour
+	stop := r.block("t", 100)
+	stop.Spec.Call.Data = make([]byte, r.pace.Bytes/4)
+	for range 30 * time.Second / step {
+		r.run(step)
+		if slices.ContainsFunc(r.pending, func(f *Sift) bool { return len(f.Orders) > 4 }) {
+			t.Fatal("a sift holds it too often")
+		}
+	}
+	r.values[0] = 100
+	if r.run(blockTime + time.Second); r.wokenAt[stop.ID] == 0 {
+		t.Error("it is still blocked")
 	}
 }
 

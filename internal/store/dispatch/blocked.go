@@ -80,7 +80,10 @@ func (l *Leader) stepSifts(c *chainState) {
 			})
 		})
 	}
-	pace := blocked.Pace{Now: l.now.Monotonic, Block: c.state.Cursor.Number, OrdersWait: c.queue.OrdersWait(), CallTime: callTime, Senders: c.queue.Senders()}
+	pace := blocked.Pace{
+		Now: l.now.Monotonic, Block: c.state.Cursor.Number, OrdersWait: c.queue.OrdersWait(), CallTime: callTime,
+		Senders: c.queue.Senders(), LastSigner: c.queue.LastSigner, Bytes: l.cfg.Limits.Bytes,
+	}
 	for f := c.blocked().Next(pace); f != nil; f = c.blocked().Next(pace) {
 		l.askSift(c, &wire.Sift{Turn: f.Turn, Probes: f.Probes}, f.Orders, f.From, func(answer *wire.Sifted) {
 			c.blocked().Take(f, answer, l.now.Monotonic, l.now.Wall)

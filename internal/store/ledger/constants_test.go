@@ -26,7 +26,7 @@ var recordConstants = flag.Bool("record-constants", false, "write what replicas 
 var local = []string{
 	"ledger.Format", "ledger.loadChunk", "ledger.entriesPerPage", "ledger.evictionsPerApply", "ledger.MaxIncludedBytes", "ledger.pagesPerShelf", "ledger.entriesPerShelf", "ledger.keptOverhead",
 	"ledger.eventPageBytes", "ledger.savedPagesKept", "ledger.expiriesPerCheckpoint", "ledger.sumsKept", "ledger.MaxPage", "ledger.MaxReplyBytes",
-	"wire.ReportPeriod", "ledger.readsPerPage", "ledger.keysPerPage", "wire.SiftTimeout", "wire.slowSift", "wire.siftItems", "wire.siftBytes",
+	"wire.ReportPeriod", "ledger.readsPerPage", "ledger.keysPerPage", "wire.SiftTimeout", "wire.slowSift", "wire.siftItems",
 }
 
 // gone are constants that no entry ever depended on, and that have been removed. They only shaped a reply's suggestions, and the pace of sifts.
