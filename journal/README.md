@@ -588,6 +588,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [945](bug-945-a-restart-idles-the-base.md) | Restarting one store idled a long base |
 | [946](bug-946-a-listing-out-of-order.md) | `verify` called a whole backup damaged, on a bucket that lists out of order |
 | [947](bug-947-a-late-deletion-of-a-mark.md) | A late deletion of a mark let a late write lose lines |
+| [948](bug-948-a-file-that-is-put-back-counts-twice.md) | A file that was put back left trades in the archive twice |
 | [950](bug-950-signed-on-a-false-head.md) | A call that was signed during a false head could block its lane for hours |
 | [951](bug-951-blocked-stops-keep-a-blind-follower.md) | One dead adapter beside the follower stranded blocked stops |
 | [952](bug-952-a-frozen-adapter.md) | One frozen adapter beside the follower silenced plain stops |
@@ -595,13 +596,19 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [960](bug-960-a-lift-across-the-upgrade.md) | A lift misjudged the time before the upgrade |
 | [962](bug-962-signed-anew-after-a-lift.md) | An order was signed anew after `lift --cancel` |
 | [963](bug-963-early-orders-starve-rehearsals.md) | Orders that awaited their block starved other rehearsals |
+| [964](bug-964-a-lift-takes-an-idle-stop.md) | `lift --cancel` took a stop that had reverted before the suspension |
+| [965](bug-965-a-refused-lift-reads-as-unknown.md) | A lift that one shard refused read as an unknown outcome |
 | [970](bug-970-a-false-head-stops-every-watch.md) | One endpoint's false head stopped every watch |
+| [971](bug-971-a-second-slice-waits-for-finality.md) | A subject's second slice waited for the first one's finality |
 | [980](bug-980-a-mixed-line-crawls.md) | Behind distant relays, a line of calls and no-ops took a round trip for each |
 | [981](bug-981-the-treasury-never-resumes.md) | After a long outage of its key, the treasury never paid again |
 | [982](bug-982-a-slow-signer-is-kept.md) | A signer with a slow key store was never passed over |
 | [983](bug-983-signed-beyond-a-relays-quota.md) | A burst was signed beyond the relays' quota, and its no-ops queued for that too |
 | [984](bug-984-an-incident-uses-up-the-cap.md) | Relays that mined nothing used up the treasury's cap for a day |
 | [985](bug-985-one-slow-block-for-the-sound-relay.md) | With 12 s blocks, a sound relay beside a dead one got only one block for a call |
+| [986](bug-986-a-dead-relay-takes-the-overflow.md) | A relay that swallows calls takes the overflow of a sound one |
+| [993](bug-993-distant-endpoints-and-sources.md) | With distant endpoints, orders with `append` jam their chain |
 | [994](bug-994-a-follower-with-one-endpoint.md) | A follower that loses one of two endpoints stalls its chain |
 | [995](bug-995-a-rest-while-the-time-is-disputed.md) | A skipped stop sleeps for as long as the time is disputed |
 | [996](bug-996-a-carriers-price-that-does-not-last.md) | Guarded orders are signed with a price that cannot last to the next block |
+| [997](bug-997-many-feeds-behind-a-quota.md) | Behind a quota, guarded stops on many feeds blind every trigger |

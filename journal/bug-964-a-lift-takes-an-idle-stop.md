@@ -1,6 +1,6 @@
 # Bug 964: `lift --cancel` took a stop that had reverted before the suspension
 
-**Found by** an independent tester, a model. It came with the fix of [962](bug-962-signed-anew-after-a-lift.md), and no release has it. **Fixed** in version 9.
+**Found by** an independent tester, a model. It came with the fix of [962](bug-962-signed-anew-after-a-lift.md), and no release has it. **Fixed** in version 9, but for three rare cases.
 
 **How it showed.** A plain stop fired in a wick and reverted, and the price came back. Only then was the chain suspended. The lift cancelled the stop as having been due, so its position had none when the price fell. A guarded stop was spared.
 
@@ -25,3 +25,4 @@ My first version left the list after the index had been updated. That took the r
 - It was blocked, and its trigger turned false less than 10 s before the suspension. It counts as blocked for that long, on either route.
 
 **Tests.** `TestALiftTakesAStopThatRevertedOnlyIfItHasBeenDueSince`, and `TestALiftTakesAStopThatRevertedBeforeItsSuspensionOnlyIfItFiresUnderIt` with an election. The simulation's judge now forbids cancelling such a stop unless a reading in the log fired it. That one which fired is cancelled rests on those two tests.
+`TestOpenBug964ALiftSparesAStopThatRevertedUnderAnEarlierSuspension` is expected to fail.

@@ -4,7 +4,7 @@
 
 | Fix | Stored | Rule |
 |---|---|---|
-| [A lift rests on no check](a-lift-rests-on-no-check.md) | `Rehearsal.DueIn`, `Suspension.LiftedIn`, `UnmarkedFrom` and `UnmarkedTo`, `meta.Lifts` | A lift takes what has been due, as of its own entry. |
+| [A lift rests on no check](a-lift-rests-on-no-check.md) | `Rehearsal.DueIn`, `Suspension.LiftedIn`, `UnmarkedFrom` and `UnmarkedTo`, `meta.Lifts`, `LastTries` and `IdleStops` | A lift takes what has been due, as of its own entry. A signed order then gets no further try. A plain stop that reverted before its suspension is due only if it fires. |
 | [One run until a trade](one-run-until-a-trade.md) | `Run.Reverts`, `Run.VersionFrom` | A new version revises a run, and a guarded one retries. |
 | Bug 853, a revert in a spike | Nothing | A try that is signed from version 9 leaves another while any of `max_fee` is left for it. |
 | Bug 886, a carrier's hash | Nothing | A carrier shrinks after its members. |
@@ -15,6 +15,6 @@ No operation is new. The bounds on entries needed no version, since the leader c
 ## The fixtures of format 8
 
 They were recorded with the release's code, before any change. The constants were already whole.
-Seed 1095 of the 1,500 fails on that code, in the judge of a top-up after a restore. So the logs are of the first 1,092 seeds: 110 logs, which show 310 kinds of thing.
+Seed 1095 of the 1,500 fails on that code, in the judge of a top-up after a restore. That was the judge's mistake, and is mended. So the logs are of the first 1,092 seeds: 110 logs, which show 310 kinds of thing.
 
 `version.Oldest` is still 7, so this build does not refuse a node of version 7. Only an upgrade from version 8 is tested, and the manual offers no other.

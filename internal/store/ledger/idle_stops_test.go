@@ -3,7 +3,9 @@ package ledger_test
 import (
 	"testing"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -49,5 +51,21 @@ func TestALiftTakesAStopThatRevertedOnlyIfItHasBeenDueSince(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestOpenBug964ALiftSparesAStopThatRevertedUnderAnEarlierSuspension(t *testing.T) {
+	knownbug.Expect(t, 964, "the second lift has taken it")
+	r := newRig(t, ledger.Format, false)
+	r.submit(spec("stop", stopAtFive, func(s *order.Spec) { s.RetryReverts = 1 }), wire.Saved)
+	r.fall()
+	call := r.sign(laneA, "stop", order.Original)
+	call.Reverted = true
+	first := r.suspend(order.Suspension{Name: "first"})
+	r.mine(call)
+	r.operate(ledger.Op{Lift: first}, "")
+	r.liftAndCancel(r.suspend(order.Suspension{Name: "second"}), "")
+	if r.finalize(); r.Order("stop").Ended() {
+		t.Error("the second lift has taken it")
 	}
 }
