@@ -275,6 +275,7 @@ func (u *upkeep) list(ctx context.Context) (_ *catalog, _ *stock, failure error)
 		}
 	}()
 	u.listAt = time.Now().Add(listPeriod)
+	u.stampIfUnwritten(ctx)
 	found, err := u.shelf.catalog(ctx)
 	if err != nil {
 		return nil, nil, err

@@ -51,6 +51,18 @@ func (u *upkeep) pruneOthers(ctx context.Context, current *series) error {
 	return u.prune(ctx, found, stock, expired)
 }
 
+// stampIfUnwritten has objects age as if the log that the target refuses had been written, since only their going may make room for it.
+func (u *upkeep) stampIfUnwritten(ctx context.Context) {
+	u.mu.Lock()
+	unwritten := u.unwritten
+	u.mu.Unlock()
+	if unwritten {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		_ = u.shelf.Put(ctx, u.shelf.prefix+clockName, sectionOf(nil)) // The log's failure is reported already.
+	}
+}
+
 func (u *upkeep) delete(ctx context.Context, names []string) error {
 	for _, name := range names {
 		deleting, cancel := context.WithTimeout(ctx, deleteTimeout)

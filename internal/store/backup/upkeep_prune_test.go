@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"syscall"
 	"testing"
@@ -143,4 +144,74 @@ func TestTheStoresRestFromBasesOnlyOnceEachHasFailed(t *testing.T) {
 		}
 		r.expectWhole(1)
 	})
+}
+
+// brimful is a target with room for so many bytes.
+type brimful struct {
+	*memory
+	room int64
+}
+
+func (b brimful) used(ctx context.Context) (bytes int64) {
+	for _, stored := range must.Get(b.List(ctx, "")) {
+		bytes += stored.Size
+	}
+	return bytes
+}
+
+func (b brimful) Put(ctx context.Context, name string, content *io.SectionReader) error {
+	if b.used(ctx)+content.Size() > b.room {
+		return syscall.ENOSPC
+	}
+	return b.memory.Put(ctx, name, content)
+}
+
+func outOfBytes(ctx context.Context, target *memory) Target {
+	return brimful{target, brimful{memory: target}.used(ctx)}
+}
+
+// backAtAFullTarget has three bases and their logs, all written within minutes, of which it keeps an hour. The backup then runs again for a minute.
+func backAtAFullTarget(t *testing.T, away time.Duration, compacted bool, fill func(context.Context, *memory) Target) (_ *world, deleted int) {
+	target := newMemory()
+	w := &world{rig: newRig(t, target)}
+	w.stores, w.authors, w.keep = &farStores{shard: w.shard}, nil, time.Hour
+	w.run(10*time.Minute+time.Second/2, true)
+	for range 2 {
+		w.run(2500*time.Millisecond, true)
+	}
+	time.Sleep(away)
+	if w.commit(10); compacted {
+		w.shard.compacted = uint64(len(w.shard.log)) - 2
+	}
+	before := maps.Clone(target.objects)
+	w.target.Target = fill(t.Context(), target)
+	w.run(time.Minute, true)
+	for name := range before {
+		if _, there := target.objects[name]; !there {
+			deleted++
+		}
+	}
+	return w, deleted
+}
+
+func (w *world) expectCaughtUp(t *testing.T) {
+	t.Helper()
+	if _, reached, err := w.read(0); err != nil || reached.At.Index+8 < uint64(len(w.shard.log)) {
+		t.Errorf("the backup has not caught up: a restore gives %+v and %v", reached, err)
+	}
+}
+
+// Bug 949. What does not fit is a log, or a new series' label.
+func TestATargetWithNoRoomAtAllIsPrunedByItsOwnClock(t *testing.T) {
+	for _, compacted := range []bool{false, true} {
+		simulate(t, func(t *testing.T) {
+			w, _ := backAtAFullTarget(t, 2*time.Hour, compacted, outOfBytes)
+			w.expectCaughtUp(t)
+		})
+		simulate(t, func(t *testing.T) {
+			if _, deleted := backAtAFullTarget(t, 30*time.Minute, compacted, outOfBytes); deleted > 0 {
+				t.Errorf("%d objects went before their time", deleted)
+			}
+		})
+	}
 }

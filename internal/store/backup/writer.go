@@ -30,6 +30,7 @@ var (
 	errForked     = errors.New("the stores have lost entries that the backup holds")
 	errGeneration = errors.New("the target has none of the stores' generation")
 	errKeys       = errors.New("the last one is not known to be encrypted to the present keys")
+	errUnwritten  = errors.New("writing to the target")
 	errAhead      = errors.New("the last one has a base past the end of its log, which may be of another history")
 )
 
@@ -66,6 +67,8 @@ type writer struct {
 	// troubles holds why each task's last step failed.
 	troubles        [tasks]string
 	basing, pruning chore
+	// unwritten means that the log's last step had something for the target, and could not write it.
+	unwritten bool
 }
 
 const (
@@ -89,6 +92,9 @@ func (w *writer) run(ctx context.Context, others ...func(context.Context)) {
 	running.Go(func() { w.keepPolling(ctx, stepped) })
 	w.repeat(ctx, logTask, func() (again bool, err error) {
 		again, err = w.advance(ctx)
+		w.mu.Lock()
+		w.unwritten = errors.Is(err, errUnwritten)
+		w.mu.Unlock()
 		select {
 		case stepped <- struct{}{}:
 		default:
@@ -273,7 +279,7 @@ func (w *writer) begin(ctx context.Context, found *catalog, store polled, parent
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	if err := w.shelf.reserve(ctx, l); err != nil {
-		return false, err
+		return false, fmt.Errorf("%w: %w", errUnwritten, err)
 	}
 	level := slog.LevelInfo
 	if id.forked || errors.Is(why, errCompacted) {
@@ -328,7 +334,7 @@ func (w *writer) putLog(ctx context.Context, to *series, entries []replica.Entry
 func (w *writer) putUnsure(ctx context.Context, to *series) error {
 	log := w.unsure
 	if err := w.shelf.putOnce(ctx, log.Name, sectionOf(log.sealed)); err != nil {
-		return fmt.Errorf("writing to the target: %w", err)
+		return fmt.Errorf("%w: %w", errUnwritten, err)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
