@@ -10,4 +10,6 @@ An independent tester, a model, found it.
 
 **A fault of the mend.** Another tester, a model, had traders set their stops' expiry to now. Those subjects were `invalid`, so their runs were kept for ever, and crowded out one that was owed. No reload mends an expiry, so such a run is cancelled once that answer is final, as before.
 
-**Tests.** `TestARunWhoseTraderHasExpiredItGivesUpItsRoomOnceThatIsFinal`, `TestAnInvalidSubjectIsAskedAboutAfterAReloadOrAnElection` and `TestARunWhoseOrderIsRefusedWaitsUnsignedUntilThatIsAllowed`.
+A third set the expiry before the order's start, which is refused before the ledger sees any expiry. The cause was that `invalid` did not say whether the file or the order was at fault. A refused answer now keeps its order if that is well formed, and a run waits only for such an order that has not expired. A new kind of answer was rejected, since the release would read it as `unresolved`. The cost is that the log holds those orders.
+
+**Tests.** `TestARunWhoseOrderNoReloadCanMendGivesUpItsRoomOnceThatIsFinal`, `TestARunOutlastsFinalityOnlyIfItsRefusedOrderIsWellFormed`, `TestARunWhoseTraderHasExpiredItGivesUpItsRoomOnceThatIsFinal`, `TestAnInvalidSubjectIsAskedAboutAfterAReloadOrAnElection` and `TestARunWhoseOrderIsRefusedWaitsUnsignedUntilThatIsAllowed`.

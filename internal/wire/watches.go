@@ -97,6 +97,7 @@ const (
 	// OwesOrder has a Version and a Spec.
 	OwesOrder
 	// OwesInvalid has a Version, and a Detail that says why its order is refused. Only api.VetAnswers makes one.
+	// It has a Spec if the order is well formed, so that another cluster file could allow it.
 	OwesInvalid
 	// OwesUnknown has a Detail: the resolver reverted, ran out of gas, or returned what cannot be decoded.
 	OwesUnknown
@@ -112,7 +113,7 @@ type Answer struct {
 	Detail string
 	// Meaning is as in a Submission. api.VetAnswers sets it.
 	Meaning *Meaning
-	// NoRoom means that the shard cannot take a new order now, and Terms is the digest of Kind, Version, Spec and Intent. The leader sets both.
+	// NoRoom means that the shard cannot take a new order now, and Terms is the digest of Kind, Version, Intent and a valid Spec. The leader sets both.
 	NoRoom bool
 	Terms  common.Hash
 	// Intent, unless zero, is the resolver's digest of the terms that do not move by themselves. The leader binds it to that resolver.

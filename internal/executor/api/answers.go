@@ -21,14 +21,14 @@ func VetAnswers(cluster *config.Cluster, watch *order.Watch, answers []wire.Answ
 			continue
 		}
 		if spec, refusal := vet(cluster, watch.RunSpec(a.Subject, a.Version, a.Spec)); refusal != nil {
-			a.Kind, a.Spec, a.Detail = wire.OwesInvalid, nil, refusal.Detail
+			a.Kind, a.Spec, a.Detail = wire.OwesInvalid, spec, refusal.Detail
 		} else {
 			a.Spec, a.Meaning = spec, meaningOf(cluster, spec)
 		}
 	}
 }
 
-// vet writes a spec as a client's request, and takes that by the way of any other.
+// vet writes a spec as a client's request, and takes that by the way of any other. It returns no spec if the order is malformed, whatever the file says.
 func vet(cluster *config.Cluster, written *order.Spec) (*order.Spec, *client.Problem) {
 	var body object
 	body.open()
@@ -40,7 +40,7 @@ func vet(cluster *config.Cluster, written *order.Spec) (*order.Spec, *client.Pro
 		return nil, refusal
 	}
 	if onlyNamedKeys(cluster, spec.Key) {
-		return nil, problem(client.CodeUnknownSigner, "every address of this subject's shard is named_only, and a run names none")
+		return spec, problem(client.CodeUnknownSigner, "every address of this subject's shard is named_only, and a run names none")
 	}
 	return spec, cmp.Or(underFloor(cluster, spec), forbids(cluster, spec), shortOfOverhead(cluster, spec))
 }

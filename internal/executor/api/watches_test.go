@@ -89,6 +89,9 @@ func TestAnAnswerMeetsTheRulesOfAClientsOrder(t *testing.T) {
 			valid && (!defined.IsRunSpec(a.Subject, a.Version, a.Spec) || a.Spec.OCO != "9001:0x5" || a.Spec.Retries() != 0) {
 			t.Errorf("%q: got %+v", cause, a)
 		}
+		if isWellFormed := cause == "" || cause == "allow" || cause == "no source is na"; isWellFormed != (a.Spec != nil) {
+			t.Errorf("%q: its order is %+v", cause, a.Spec)
+		}
 	}
 }
 

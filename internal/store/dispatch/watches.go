@@ -248,12 +248,14 @@ func (l *Leader) completeAnswer(w *order.Watch, a *wire.Answer) {
 			a.Kind, a.Detail = wire.OwesInvalid, "the follower's configuration differs from the leader's on this order's route"
 		}
 	}
-	if a.Kind != wire.OwesOrder {
-		a.Spec = nil
-	} else if a.Intent != (common.Hash{}) { // Another resolver may mean something else by it.
-		a.Intent = sha256.Sum256(slices.Concat(w.Resolver[:], a.Spec.Call.To[:], a.Intent[:]))
+	terms := wire.Answer{Kind: a.Kind, Version: a.Version, Intent: a.Intent}
+	if a.Kind == wire.OwesOrder {
+		if a.Intent != (common.Hash{}) { // Another resolver may mean something else by it.
+			a.Intent = sha256.Sum256(slices.Concat(w.Resolver[:], a.Spec.Call.To[:], a.Intent[:]))
+		}
+		terms.Spec, terms.Intent = a.Spec, a.Intent
 	}
-	encoded, _ := (&wire.Answer{Kind: a.Kind, Version: a.Version, Spec: a.Spec, Intent: a.Intent}).MarshalMsg(nil) // Encoding to memory cannot fail.
+	encoded, _ := terms.MarshalMsg(nil) // Encoding to memory cannot fail.
 	a.Terms, a.Meaning, a.NoRoom = sha256.Sum256(encoded), nil, false
 }
 

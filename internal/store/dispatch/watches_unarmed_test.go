@@ -153,3 +153,20 @@ func TestARunThatARecoveryFreesLateIsAskedAboutThen(t *testing.T) {
 		t.Errorf("its hold is %v, and was %v at its answers", hold, holds)
 	}
 }
+
+func TestARunOutlastsFinalityOnlyIfItsRefusedOrderIsWellFormed(t *testing.T) {
+	for _, isWellFormed := range []bool{false, true} {
+		s, refused := newWatchedShard(t), owed(trader, "", nil)
+		s.resolve(owed(trader, "", nil))
+		if refused.Kind = wire.OwesInvalid; !isWellFormed {
+			refused.Spec = nil
+		}
+		s.show(block(3), 1, false)
+		s.resolve(refused)
+		s.show(block(4), 4, false)
+		s.resolve(refused)
+		if s.wait(100 * time.Millisecond); s.ledger.Order(itsRun).Ended() == isWellFormed {
+			t.Errorf("well formed %v: the run is %+v", isWellFormed, s.ledger.Order(itsRun))
+		}
+	}
+}

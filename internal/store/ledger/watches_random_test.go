@@ -73,6 +73,8 @@ func (g *watchGame) answerAny() {
 	}
 	if g.owed[n] = ""; a.Spec != nil {
 		g.owed[n] = string(a.Spec.Call.Data)
+	} else if a.Kind == wire.OwesInvalid && n%2 == 0 {
+		a = refused(owes(n, version, ""))
 	}
 	if g.Watch("stops") != nil {
 		g.answer(a)

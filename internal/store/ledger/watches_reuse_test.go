@@ -166,12 +166,18 @@ func TestAnAnswerFromALostBlockStopsNoTry(t *testing.T) {
 	}
 }
 
+// refused returns an answer as it is once the cluster's file has refused its order.
+func refused(a wire.Answer) wire.Answer {
+	a.Kind = wire.OwesInvalid
+	return a
+}
+
 // Bug 860.
 func TestARunWhoseOrderIsRefusedWaitsUnsignedUntilThatIsAllowed(t *testing.T) {
 	runWatched(t, func(r *guardRig) {
 		r.answer(owes(1, 0, ""))
 		for range 2 {
-			r.answer(says(1, wire.OwesInvalid))
+			r.answer(refused(owes(1, 0, "")))
 			r.finalize()
 		}
 		r.expectUnsignable(runKey(1, 1))
@@ -193,6 +199,26 @@ func TestARunWhoseTraderHasExpiredItGivesUpItsRoomOnceThatIsFinal(t *testing.T) 
 		r.answer(expired, owes(2, 0, ""))
 		r.expectSubject(2, order.Armed, 1)
 	})
+}
+
+func TestARunWhoseOrderNoReloadCanMendGivesUpItsRoomOnceThatIsFinal(t *testing.T) {
+	for _, isWellFormed := range []bool{false, true} {
+		runWatched(t, func(r *guardRig) {
+			r.define(stops(func(w *order.Watch) { w.MaxRuns = 1 }))
+			r.answer(owes(1, 0, ""))
+			ended := refused(owes(1, 0, "", func(s *order.Spec) { s.ExpiresAt = r.now }))
+			if !isWellFormed {
+				ended.Spec = nil
+			}
+			r.pass(time.Second)
+			r.include()
+			r.answer(ended, owes(2, 0, ""))
+			r.expectSubject(2, order.Crowded, 0)
+			r.finalize()
+			r.answer(ended, owes(2, 0, ""))
+			r.expectSubject(2, order.Armed, 1)
+		})
+	}
 }
 
 // Bug 971.

@@ -92,10 +92,11 @@ func Decide(was *Record, on Occasion, world World) Plan {
 		*r = *was
 		r.Open, r.Successes = slices.Clone(was.Open), slices.Clone(was.Successes)
 	}
-	// An order that is refused may be allowed again, so its run waits as a client's order does. No reload mends an expiry.
-	owesOne := on.Kind == wire.OwesOrder || on.Kind == wire.OwesInvalid && keepsRuns(world)
-	if on.Kind == wire.OwesOrder && on.Spec.ExpiresAt != 0 && on.Now > on.Spec.ExpiresAt {
-		on.Kind, on.Detail, owesOne = wire.OwesInvalid, "expires_at: has already passed", false
+	// An order that only the file refuses may be allowed again, so its run waits as a client's order does. No reload mends its form or its expiry.
+	couldRun := on.Spec != nil && (on.Spec.ExpiresAt == 0 || on.Now <= on.Spec.ExpiresAt)
+	owesOne := couldRun && (on.Kind == wire.OwesOrder || on.Kind == wire.OwesInvalid && keepsRuns(world))
+	if on.Kind == wire.OwesOrder && !couldRun {
+		on.Kind, on.Detail = wire.OwesInvalid, "expires_at: has already passed"
 	}
 	r.dropEnded(world)
 	r.countReverts(on.Now, world)
