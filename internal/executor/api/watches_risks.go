@@ -140,14 +140,21 @@ func (s *server) answeredRisks(x *exchange, p *proposal, e *examination) (risks 
 	repeats := func(a *wire.Answer) bool { return e.views[a.Subject].TradesAgain }
 	skips := func(a *wire.Answer) bool { return owesOrder(a) && e.views[a.Subject].State == order.Traded }
 	isAsBefore := s.asBefore(ctx, p, e.subjectsWhere(0, func(a *wire.Answer) bool { return repeats(a) || skips(a) }))
-	if subjects := e.subjectsWhere(0, func(a *wire.Answer) bool { return repeats(a) && !isAsBefore(a) }); len(subjects) > 0 {
+	if subjects := e.subjectsWhere(0, func(a *wire.Answer) bool { return repeats(a) && (p.was == nil || !isAsBefore(a)) }); len(subjects) > 0 {
 		risks = append(risks, risk(client.RiskRepeat, subjects, "it owes new versions to subjects that have traded, and are owed nothing more"))
 	}
 	if subjects := e.subjectsWhere(0, func(a *wire.Answer) bool { return skips(a) && !isAsBefore(a) }); len(subjects) > 0 {
 		risks = append(risks, risk(client.RiskSkip, subjects, "it owes versions that have traded under this name, so they get no run"))
 	}
-	unread := e.subjectsWhere(0, func(a *wire.Answer) bool { return isUnresolved(a) && e.views[a.Subject].Runs > 0 })
-	if len(unread) > 0 && p.was != nil && p.was.Resolver != p.Resolver { // More gas, or time, may bring any answer, and nothing examines it then.
+	hadRuns := func(a *wire.Answer) bool {
+		if p.was != nil {
+			return e.views[a.Subject].Runs > 0
+		}
+		first, refusal := s.firstRun(ctx, p, a.Subject) // A removal forgets the subjects, and keeps their runs.
+		return first != nil || refusal != nil
+	}
+	unread := e.subjectsWhere(0, func(a *wire.Answer) bool { return isUnresolved(a) && hadRuns(a) })
+	if len(unread) > 0 && (p.was == nil || p.was.Resolver != p.Resolver) { // More gas, or time, may bring any answer, and nothing examines it then.
 		const detail = "its resolver leaves subjects unresolved that have had runs, so it may owe them %s; it may need more resolver_gas"
 		risks = append(risks, risk(client.RiskRepeat, unread, detail, "new versions"), risk(client.RiskSkip, unread, detail, "versions that have traded"))
 	}
@@ -155,14 +162,23 @@ func (s *server) answeredRisks(x *exchange, p *proposal, e *examination) (risks 
 	return append(risks, slices.Concat(twins...)...)
 }
 
+// firstRun returns a subject's under the proposal's name, or nil.
+func (s *server) firstRun(ctx context.Context, p *proposal, subject order.Subject) (*order.Order, *client.Problem) {
+	key := order.RunKey(p.Name, subject, 1)
+	reply, refusal := read(ctx, s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}})
+	if refusal != nil || len(reply.Orders) == 0 {
+		return nil, refusal
+	}
+	return reply.Orders[0].Order(), nil
+}
+
 // asBefore returns a test of whether an answer for one of some subjects is no news. It is if the present definition owes that version
-// at the same contract. For a name that comes back, its subject's first run stands for the definition.
+// at the same contract. For a name that comes back, its subject's first run stands for the definition, which shows only the contract.
 func (s *server) asBefore(ctx context.Context, p *proposal, subjects []order.Subject) func(*wire.Answer) bool {
 	if p.was == nil || len(subjects) == 0 {
 		return func(a *wire.Answer) bool {
-			key := order.RunKey(p.Name, a.Subject, 1)
-			reply, refusal := read(ctx, s.Store.Owner(key), wire.Request{Get: &wire.Get{Key: key}})
-			return refusal == nil && len(reply.Orders) > 0 && reply.Orders[0].Order().Spec.Call.To == a.Spec.Call.To
+			first, _ := s.firstRun(ctx, p, a.Subject) // Unread, the risks stand.
+			return first != nil && first.Spec.Call.To == a.Spec.Call.To
 		}
 	}
 	before, _ := s.Preview(ctx, p.was, subjects, 0) // With no answers, the risks stand.
@@ -176,6 +192,22 @@ func (s *server) asBefore(ctx context.Context, p *proposal, subjects []order.Sub
 func functionOf(a *wire.Answer) []byte {
 	const selectorSize = 4
 	return a.Spec.Call.Data[:min(len(a.Spec.Call.Data), selectorSize)]
+}
+
+// callsAsBefore reports whether a change is seen to owe only functions that the saved definition owes, and to leave no more of the
+// newest subjects unresolved. Then whatever an unresolved subject hides is not of its making.
+func (s *server) callsAsBefore(ctx context.Context, p *proposal, e *examination) bool {
+	owed := e.subjectsWhere(0, owesOrder)
+	if p.was == nil || !p.was.ReadsAs(p.Watch) || len(owed) == 0 {
+		return false
+	}
+	compared := slices.Concat(owed[max(len(owed)-previewNewest, 0):], e.subjectsWhere(e.Known, isUnresolved))
+	before, err := s.Preview(ctx, p.was, compared, 0)
+	return err == nil && !slices.ContainsFunc(e.Answers, func(a wire.Answer) bool {
+		return slices.Contains(compared, a.Subject) && !slices.ContainsFunc(before.Answers, func(b wire.Answer) bool {
+			return b.Subject == a.Subject && b.Kind == a.Kind && (isUnresolved(&a) || bytes.Equal(functionOf(&a), functionOf(&b)))
+		})
+	})
 }
 
 // twinRisks compares the newest subjects' orders with a rival's. Of a subject that both have, the function is enough, since arguments may move.
@@ -198,7 +230,11 @@ func (s *server) twinRisks(ctx context.Context, p *proposal, e *examination, riv
 	if err != nil {
 		return []client.WatchRisk{risk(client.RiskRepeat, nil, "the watch %s may keep the same calls, and its answers cannot be read: %v", rival.Name, err)}
 	}
-	unread := e.subjectsWhere(e.Known, isUnresolved)
+	// An unresolved subject can hide a twin only if the rival reads its logs, or owes it an order.
+	unread := e.subjectsWhere(e.Known, func(a *wire.Answer) bool {
+		isKept := slices.ContainsFunc(theirs.Answers, func(b wire.Answer) bool { return b.Subject == a.Subject && owesOrder(&b) })
+		return isUnresolved(a) && (len(common.Events) > 0 || isKept)
+	})
 	for i := range theirs.Answers {
 		if b := &theirs.Answers[i]; isUnresolved(b) && len(common.Events) > 0 && !slices.Contains(unread, b.Subject) {
 			unread = append(unread, b.Subject)
@@ -214,7 +250,7 @@ func (s *server) twinRisks(ctx context.Context, p *proposal, e *examination, riv
 	switch {
 	case len(twins) > 0:
 		return []client.WatchRisk{risk(client.RiskRepeat, twins, "the watch %s already keeps these calls; to replace its resolver, change that watch", rival.Name)}
-	case len(unread) > 0:
+	case len(unread) > 0 && !s.callsAsBefore(ctx, p, e):
 		return []client.WatchRisk{risk(client.RiskRepeat, unread, "the watch %s may keep the same calls, since one of the two leaves subjects unresolved; it may need more resolver_gas", rival.Name)}
 	case sharesSubjects && len(newest) > 0 && len(kept) == 0 && !slices.ContainsFunc(e.Answers, func(a wire.Answer) bool { return owesOrder(&a) }):
 		return []client.WatchRisk{risk(client.RiskRepeat, newest, "the watch %s has the same subjects, and none is owed now that would show their calls to differ", rival.Name)}

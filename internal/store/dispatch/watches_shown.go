@@ -132,10 +132,7 @@ func (l *Leader) oneSubject(w *ledger.Watch, s order.Subject) *wire.Reply {
 		return reply
 	}
 	reply.Subjects = []wire.SubjectView{l.subjectView(w.Watch, s, record)}
-	last := record.Runs
-	for last < record.Runs+ledger.MaxPage && l.ledger.Order(order.RunKey(w.Watch.Name, s, last+1)) != nil { // It was forgotten, and has had no run since.
-		last++
-	}
+	last := l.ledger.LastRun(w.Watch.Name, s, record.Runs)
 	for number := last; number > 0 && number+runsShown > last; number-- {
 		if o := l.ledger.Order(order.RunKey(w.Watch.Name, s, number)); o != nil {
 			reply.Orders = append(reply.Orders, shown(o))

@@ -174,7 +174,8 @@ func (l *Ledger) Plan(w *Watch, at order.BlockRef, a *wire.Answer, now order.Tim
 // An invalid order counts like any other, since a reload may allow it.
 func (l *Ledger) Suppose(to *order.Watch, a *wire.Answer, now order.Time) (would *subject.Record, tradesAgain bool) {
 	var was *subject.Record
-	if w := l.Watch(to.Name); w != nil {
+	w := l.Watch(to.Name)
+	if w != nil {
 		was = w.Subject(a.Subject)
 	}
 	world := l.World(to.ChainID)
@@ -185,6 +186,10 @@ func (l *Ledger) Suppose(to *order.Watch, a *wire.Answer, now order.Time) (would
 	if would.State == order.Invalid && world.Traded(to.RunSpec(a.Subject, a.Version, new(order.Spec))) {
 		would.State = order.Traded
 	}
+	if w == nil && would.State != order.Traded { // A removal forgets the subjects, and keeps their runs.
+		last := l.Order(order.RunKey(to.Name, a.Subject, l.LastRun(to.Name, a.Subject, 0)))
+		return would, last != nil && succeeded(last)
+	}
 	if was == nil || would.State == order.Traded {
 		return would, false
 	}
@@ -192,6 +197,15 @@ func (l *Ledger) Suppose(to *order.Watch, a *wire.Answer, now order.Time) (would
 	mayHideTrade := was.RunOf(was.Version) != nil || was.State == order.Invalid || was.State == order.Unresolved
 	isDone := was.State == order.Closed || mayHideTrade && was.Version != a.Version
 	return would, was.State == order.Traded || isDone && last != nil && succeeded(last)
+}
+
+// LastRun returns the number of a subject's newest run, which is later than the known one if the subject has been forgotten. It looks a page ahead.
+func (l *Ledger) LastRun(name string, s order.Subject, known uint64) uint64 {
+	last := known
+	for last < known+MaxPage && l.Order(order.RunKey(name, s, last+1)) != nil {
+		last++
+	}
+	return last
 }
 
 // resolved takes a follower's answers, and moves the cursor with them.

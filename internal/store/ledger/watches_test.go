@@ -114,8 +114,7 @@ func TestAnAnswerMakesARunWhichFollowsItsTermsAndTradesOnce(t *testing.T) {
 }
 
 func TestARunThatIsNotOwedWaitsUnsignedAndIsCancelledOnlyOnceThatIsFinal(t *testing.T) {
-	invalid := says(1, wire.OwesInvalid)
-	invalid.Version[31] = 1
+	invalid := refused(owes(1, 1, ""))
 	for name, other := range map[string]wire.Answer{"nothing": says(1, wire.OwesNothing), "another version that is invalid": invalid} {
 		t.Run(name, func(t *testing.T) {
 			runWatched(t, func(r *guardRig) {
@@ -360,6 +359,22 @@ func TestAPreviewSeesRepeatsAndSkipsBehindAnswersThatAreInvalidOrUnresolved(t *t
 			}
 		})
 	}
+}
+
+// Bug 972.
+func TestAPreviewOfANameThatComesBackSeesNewVersionsForSubjectsWhoseLastRunTraded(t *testing.T) {
+	runWatched(t, func(r *guardRig) {
+		r.answer(owes(1, 0, ""), owes(2, 0, ""))
+		r.trade(runKey(1, 1))
+		r.trade(runKey(2, 1))
+		r.answer(owes(2, 1, ""))
+		r.change(wire.WatchChange{Name: "stops"}, "")
+		for a, want := range map[[2]int]bool{{1, 0}: false, {1, 1}: true, {2, 1}: false, {3, 1}: false} {
+			if _, again := r.Suppose(stops(), new(owes(a[0], a[1], "")), r.now); again != want {
+				r.Fatalf("subject %d would trade again with version %d: %t", a[0], a[1], again)
+			}
+		}
+	})
 }
 
 func TestADelayedCopyOfAChangeUndoesNoLaterOne(t *testing.T) {
