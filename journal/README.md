@@ -580,6 +580,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [906](bug-906-an-early-noop-with-no-cause.md) | A carrier got a no-op, though it was not stuck and no member was stopped |
 | [907](bug-907-traded-with-no-trade.md) | After a final block's reorg, a subject stayed `traded` with no trade |
 | [908](bug-908-metrics-behind-other-proxies.md) | `/metrics` answered an outside caller whom a proxy named in `Forwarded` or `X-Real-IP` |
+| [930](bug-930-a-target-that-refuses-an-empty-object.md) | A target that refuses even an empty object is not pruned |
 | [940](bug-940-a-trade-moves-its-day.md) | A recovery moved trades to another day of the archive |
 | [941](bug-941-a-deleted-day-takes-trades-along.md) | A deleted day took recovered trades out of the archive |
 | [942](bug-942-a-full-target-is-never-pruned.md) | A nearly full target stopped the backup for good |
@@ -589,10 +590,12 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [946](bug-946-a-listing-out-of-order.md) | `verify` called a whole backup damaged, on a bucket that lists out of order |
 | [947](bug-947-a-late-deletion-of-a-mark.md) | A late deletion of a mark let a late write lose lines |
 | [948](bug-948-a-file-that-is-put-back-counts-twice.md) | A file that was put back left trades in the archive twice |
+| [949](bug-949-a-target-with-no-room-at-all.md) | A target with no room for one log was never pruned |
 | [950](bug-950-signed-on-a-false-head.md) | A call that was signed during a false head could block its lane for hours |
 | [951](bug-951-blocked-stops-keep-a-blind-follower.md) | One dead adapter beside the follower stranded blocked stops |
 | [952](bug-952-a-frozen-adapter.md) | One frozen adapter beside the follower silenced plain stops |
 | [953](bug-953-an-election-during-a-false-head.md) | After an election, one endpoint's false head stopped its chain |
+| [954](bug-954-gates-behind-many-feeds.md) | The gates of guarded stops on many feeds are read late behind a quota |
 | [960](bug-960-a-lift-across-the-upgrade.md) | A lift misjudged the time before the upgrade |
 | [962](bug-962-signed-anew-after-a-lift.md) | An order was signed anew after `lift --cancel` |
 | [963](bug-963-early-orders-starve-rehearsals.md) | Orders that awaited their block starved other rehearsals |

@@ -23,3 +23,4 @@ The third reading made a subject be resolved twice more often, when a second end
 **Tests.** `TestOldLogsThatOnlyTheSlowestEndpointHasAreFound`, `TestLogsThatEveryEndpointShowsLateAreFound` and `TestNoAnswerToALargeSearchStopsAWatchOrLosesASubject`.
 
 **A fault of this fix.** A second tester, a model, placed exactly 50 stops in one block, behind endpoints without `eth_getBlockReceipts`. The search was doubted, the receipts were refused, and the two were repeated 800 times a second for ever. A round count now stands once the block's receipts have failed. `TestABlockWithARoundNumberOfLogsStopsNoEndpointThatLacksReceipts`.
+So a search that every endpoint cuts at a round count also stands if the receipts fail just then, as a third tester, a model, showed. `TestOpenBug873ASearchThatWasCutIsMendedOnceReceiptsAreServedAgain` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 993: with distant endpoints, orders with `append` jam their chain
 
-**Fixed.** An independent tester, a model, found it.
+**Fixed, except beside a stream of urgent orders.** An independent tester, a model, found it.
 
 **How it showed.** Both endpoints are 280 ms away. A move fires 300 stops with `append`, beside 10 other orders a second. After 42 s, 157 stops and 375 of the 400 others were unsigned.
 
@@ -12,7 +12,7 @@ The first write that leaves time for a second batch ends that. A new leader lear
 
 On real processes all 300 stops are now signed within 4.5 s, and the others within 3.7 s, half of them in 0.6 s. That is one run.
 
-**Cost.** While a lane has one batch at a time, an order with no source may wait for a lane that waits for one, for at most `max_check_age`. A source that hangs can bring that about on a quiet chain, until the next quick write.
+**Cost.** While a lane has one batch at a time, an order with no source may wait for a lane that waits for one, for `max_check_age` each time. A source that hangs can bring that about on a quiet chain, until the next quick write.
 
 | Option | Verdict |
 |---|---|
@@ -20,4 +20,8 @@ On real processes all 300 stops are now signed within 4.5 s, and the others with
 | The lane gives back a batch that cannot be in time | Not built. One kind of order would always lose. |
 | The lane checks its batches side by side | Not built. They propose the same nonces. |
 
-**Test.** `TestOrdersWithSourcesJamNoLaneBehindDistantEndpoints` fails without the fix, calm, with an election and with the holder killed.
+**What is left.** A second tester, a model, sent 20 to 100 urgent orders with `append` a second, 240 ms away. Each free lane took those, and nothing gave the others a turn. On one key, normal stops waited 16 s, until the stream ended. Version 8 signed none of them.
+With a source that hangs, this is worse than version 8: orders with no source waited 9.6 s against 1.5 s on one key, and 13.2 against 5.4 s on four. The fix stays, since the jam needed no fault. No mend has been tried. Kinds of batch could take turns, at the cost of urgent orders.
+
+**Tests.** `TestOrdersWithSourcesJamNoLaneBehindDistantEndpoints` fails without the fix, calm, with an election and with the holder killed.
+`TestOpenBug993UrgentOrdersWithASourceLeaveOthersATurnBehindDistantEndpoints` is expected to fail.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/watch"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -172,4 +173,24 @@ func TestABlockWithARoundNumberOfLogsStopsNoEndpointThatLacksReceipts(t *testing
 			t.Errorf("after %d calls the final block is %d, and the watch is at %+v", r.nodes[0].logCalls, r.final, r.last)
 		}
 	}
+}
+
+func TestOpenBug873ASearchThatWasCutIsMendedOnceReceiptsAreServedAgain(t *testing.T) {
+	knownbug.Expect(t, 873, "before its subject")
+	r := newRig(t, 1)
+	for _, n := range r.nodes {
+		n.pruned = math.MaxUint64
+		n.quirk = func(_ *chain.LogFilter, whole watch.Result) watch.Result {
+			whole.Logs = whole.Logs[:min(len(whole.Logs), 50)]
+			return whole
+		}
+	}
+	r.mine(ids(10_000, 60)...)
+	r.history()
+	r.run(time.Minute)
+	for _, n := range r.nodes {
+		n.pruned = 0
+	}
+	r.run(2 * time.Minute)
+	r.expectPresent()
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -45,4 +46,25 @@ func TestOrdersWithSourcesJamNoLaneBehindDistantEndpoints(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestOpenBug993UrgentOrdersWithASourceLeaveOthersATurnBehindDistantEndpoints(t *testing.T) {
+	knownbug.Expect(t, 993, "is not signed")
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		c.nodes[0].delay = 280 * time.Millisecond
+		w.run(3 * time.Second)
+		var bare *order.Spec
+		for i := range 300 {
+			spec := w.newOrder(c, byte(i%positions))
+			if spec.GasLimit = 2 * tradeGas; i == 200 {
+				bare = spec
+			} else {
+				spec.Priority = order.Urgent
+				fed(spec, "prices", "a")
+			}
+			w.submit(spec)
+			w.run(50 * time.Millisecond)
+		}
+		require(len(w.order(bare).Attempts) > 0, "the order with no source is not signed after 5 s")
+	}, func(w *world) { w.keys = 1 })
 }
