@@ -603,6 +603,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [965](bug-965-a-refused-lift-reads-as-unknown.md) | A lift that one shard refused read as an unknown outcome |
 | [970](bug-970-a-false-head-stops-every-watch.md) | One endpoint's false head stopped every watch |
 | [971](bug-971-a-second-slice-waits-for-finality.md) | A subject's second slice waited for the first one's finality |
+| [972](bug-972-a-name-that-comes-back.md) | A watch that was removed and added again repeated trades |
 | [980](bug-980-a-mixed-line-crawls.md) | Behind distant relays, a line of calls and no-ops took a round trip for each |
 | [981](bug-981-the-treasury-never-resumes.md) | After a long outage of its key, the treasury never paid again |
 | [982](bug-982-a-slow-signer-is-kept.md) | A signer with a slow key store was never passed over |

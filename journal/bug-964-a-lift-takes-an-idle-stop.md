@@ -6,7 +6,7 @@
 
 **Cause.** A plain order keeps its slot until that is final, and the lift took having a slot for being due. Nothing read the stop's trigger in that time, so it had nothing better to go by.
 
-**Fix.** The ledger lists the plain stops whose tries are mined in vain while nothing covers them. A suspension puts those that it covers into the index of triggers. One that fires under it leaves the list, and counts as due. A lift spares the rest.
+**Fix.** The ledger lists the plain stops whose tries are mined in vain while nothing covers them. A suspension puts those that it covers into the index of triggers. One that fires under it counts as due. A lift spares the rest.
 
 | Option | Verdict |
 |---|---|
@@ -15,6 +15,8 @@
 | **List them as they are mined, and read their triggers** | Chosen |
 
 My first version left the list after the index had been updated. That took the resting stop out of the index, and the ledger's test caught it.
+
+A second tester, a model, let a spared stop fire under a later suspension, which was then released. It had left the list, so the first lift took it after all. It now stays listed with the entry in which it fired, and only later lifts take it.
 
 **Cost.** Up to 10,000 IDs in the shard's own record. Setting a suspension loads those orders.
 

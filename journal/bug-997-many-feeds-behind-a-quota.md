@@ -1,6 +1,6 @@
 # Bug 997: behind a quota, guarded stops on many feeds blind every trigger
 
-**Fixed, except behind a tiny quota.** An independent tester, a model, found it.
+**Fixed, except behind a tiny quota, and at a price after a brief throttle.** An independent tester, a model, found it.
 
 **How it showed.** Each endpoint allows 100 calls a second. 200 guarded stops rest on a feed each, and 20 others on one on-chain price. That price crossed, and so did 20 feeds. None of the 40 fired in 48 s.
 
@@ -26,6 +26,7 @@ So a ration lasts 2 s, and a minute once the reads of few feeds are paid for whi
 **Cost.** Once a minute the whole read is tried again, and every near trigger waits a second or more for it. While feeds are rationed, a call that many orders share may be swept, and not read at every block.
 
 **What is left.** With 60 feeds at 25 calls a second, the stops with no source now fire in 0.3 s, but 18 of 20 on feeds did not in 48 s. Following the blocks seems to leave the sweep only its twentieth of that quota. I did not trace it.
+And a third tester, a model, showed that 100 calls a second for 5 s still starts the long ration. 500 feeds then fire up to 21 s late for a minute, where version 8 took 0.7 s. The fix stays, since version 8 fires nothing behind a quota that lasts. A ration that grows with each read that is paid for would mend this, and was not built.
 
 **Tests.** `TestManyFeedsBehindAQuotaBlindNoTrigger` fails without the fix, and `TestManyFeedsAreReadAtEachBlockOnceTheQuotaPaysForThem` and `TestABriefLackOfQuotaRationsFeedsBriefly` show that rationing ends.
-`TestOpenBug997StopsOnManyFeedsFireBehindATinyQuota` is expected to fail.
+`TestOpenBug997StopsOnManyFeedsFireBehindATinyQuota` and `TestOpenBug997AThrottleThatHasEndedRationsNoFeeds` are expected to fail.

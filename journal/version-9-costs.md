@@ -1,6 +1,6 @@
 # What version 9's fixes cost
 
-**Beside blocked stops, a cascade takes 1.8 times the RPC calls. `R2` on Base may be slower.** No other cost showed, and Arbitrum and watches were not timed.
+**Beside blocked stops, a cascade takes 1.8 times the RPC calls. `R2` is 8% slower on Arbitrum, and may be slower on Base.** Watches were not timed.
 
 ## Method
 
@@ -74,9 +74,19 @@ Not settled by three runs:
 - **`R2` on Base was slower in every pair,** by 2.0, 0.6 and 0.2 s. Two of version 9's runs lie inside version 8's range. Wide limits are a suspect, but no commit was timed alone.
 - `T1` was slower in both rounds that the host left alone: by 3 to 5 ms at the median, with 6% more CPU. It was quicker in the third. It needs a machine to itself.
 
+## Arbitrum
+
+This was timed later in the same way, against 39c5541f, on eight cores with `--chain-model arbitrum-async` and seeds 553100 to 553102. All six audits were clean.
+
+| Figure | Version 8 | Version 9 |
+|---|---|---|
+| p99 | 16784, 16790, 18552 | **18045, 18064, 20073** |
+| Calls an order | 0.243, 0.231, 0.292 | 0.235, 0.230, 0.291 |
+
+Each pair differs by 1.3 to 1.5 s, with the same gas and calls. The suspect is again the wide limit, which leaves more of each block's end unused. It was not timed alone.
+
 ## Not timed
 
-- `R2` on Arbitrum. The command gave `--chain-model arbitrum`, which both builds refused as matching no part of `R2`, and no time was left for another.
-- `W2`, and so every fix to watches.
+- `W2`, and so every fix to watches. With 600 loans, neither version had finished within the 95 s that each run was given.
 - `r8-before` on this commit. [Bug 611's page](bug-611-a-large-book-that-sifts-misjudge.md) has all of `R8` at d67b08e3.
 - Every other case, a cluster of mixed versions, and every commit after 7a4114ca.

@@ -12,6 +12,8 @@
 
 No operation is new. The bounds on entries needed no version, since the leader cuts an operation before it is proposed. That is why a shard that version 8 has stopped comes back with one new store.
 
+[What the fixes cost](version-9-costs.md) and [how they were checked](version-9-checks.md) have pages of their own.
+
 ## The fixtures of format 8
 
 They were recorded with the release's code, before any change. The constants were already whole.

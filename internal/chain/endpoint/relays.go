@@ -65,6 +65,9 @@ func (r Relays) Polled(e *Endpoint, result Result, began, now time.Time) {
 	polls.late = polls.owing
 }
 
+// AnswersPolls reports whether its last poll had a reply, if only a refusal for its rate.
+func (e *Endpoint) AnswersPolls() bool { return e.pollEnd <= Limited }
+
 // Pace returns how many sends a second the lowest of their quotas takes, or zero if none is known.
 func (r Relays) Pace() (pace float64) {
 	for _, e := range r.Set.all {

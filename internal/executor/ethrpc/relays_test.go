@@ -35,7 +35,15 @@ func TestARelayThatAnswersNullHasAcknowledgedTheCall(t *testing.T) {
 }
 
 // Bug 983.
-func TestWhatARelaysQuotaKeepsBackIsNotOfferedToOneThatIsDown(t *testing.T) {
+func TestWhatARelaysQuotaKeepsBackGoesToAnotherOnlyIfThatAnswersPolls(t *testing.T) {
+	for poll, waits := range map[endpoint.Result]bool{endpoint.Failed: true, endpoint.Answered: false} {
+		if withheld := withheldBesideAFailedRelay(t, poll); (withheld > 0) != waits {
+			t.Errorf("after a poll that ended as %v, %d wait for the quota", poll, withheld)
+		}
+	}
+}
+
+func withheldBesideAFailedRelay(t *testing.T, lastPoll endpoint.Result) int {
 	up := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, `{"id":1,"result":null}`) }))
 	t.Cleanup(up.Close)
 	down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusBadGateway) }))
@@ -46,15 +54,15 @@ func TestWhatARelaysQuotaKeepsBackIsNotOfferedToOneThatIsDown(t *testing.T) {
 		t.Cleanup(e.closeIdle)
 	}
 	c.locked(func(now time.Time) {
-		c.relays.Polled(c.relayRemotes[1].Endpoint, endpoint.Failed, now.Add(-endpoint.RelayPollPeriod), now)
+		failed := c.relayRemotes[1].Endpoint
+		c.relays.Took(failed, []chain.Class{chain.Unanswered}, now, now)
+		c.relays.Polled(failed, lastPoll, now.Add(-endpoint.RelayPollPeriod), now)
+		c.relays.Review(now)
 	})
 	share := wire.Share{ChainID: scriptedID, Limit: 0.01}
 	for kind := range share.Rates {
 		share.Rates[kind] = share.Limit
 	}
 	c.Shared([]wire.Share{share})
-	raws := slices.Repeat([][]byte{{1}}, 50)
-	if sent := c.Relay(t.Context(), keyless, raws, false); sent.Withheld < len(raws)-1 {
-		t.Errorf("%d of %d wait for the quota", sent.Withheld, len(raws))
-	}
+	return c.Relay(t.Context(), keyless, slices.Repeat([][]byte{{1}}, 50), false).Withheld
 }

@@ -35,10 +35,9 @@ func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, s
 		var count int
 		nonces := endpoint.SpanOf(raws)
 		c.locked(func(now time.Time) {
-			well := func(e *endpoint.Endpoint) bool { return set.Well(e, now) }
 			switch e = c.remoteOf(set.Route(signer, nonces, retry, tried, now)); {
 			case e == nil:
-			case e.isRelay && sent.Withheld == len(raws) && !well(e.Endpoint) && slices.ContainsFunc(tried, well):
+			case e.isRelay && sent.Withheld == len(raws) && !e.AnswersPolls() && slices.ContainsFunc(tried, (*endpoint.Endpoint).AnswersPolls):
 				e = nil // The rest waits for a sound relay's quota, which this one's failure would hide.
 			default:
 				count = set.Allow(signer, e.Endpoint, len(raws), now)

@@ -101,3 +101,13 @@ func TestOpenBug997StopsOnManyFeedsFireBehindATinyQuota(t *testing.T) {
 	r.drift(20)
 	r.allFireWithin(40 * time.Second)
 }
+
+func TestOpenBug997AThrottleThatHasEndedRationsNoFeeds(t *testing.T) {
+	knownbug.Expect(t, 997, "have not fired")
+	r := newFeedsRig(t, 30, 8)
+	r.run(6 * time.Second)
+	r.calls = 1000
+	r.run(5 * time.Second)
+	r.drift(20)
+	r.allFireWithin(passTime)
+}

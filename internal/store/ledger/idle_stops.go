@@ -23,8 +23,12 @@ func (l *Ledger) findIdle(o *order.Order) (at int, idle bool) {
 }
 
 func (l *Ledger) isIdle(o *order.Order) bool {
-	_, idle := l.findIdle(o)
-	return idle
+	return l.wasIdleIn(o, l.meta.Applied)
+}
+
+func (l *Ledger) wasIdleIn(o *order.Order, entry uint64) bool {
+	at, listed := l.findIdle(o)
+	return listed && (l.meta.IdleStops[at].FiredIn == 0 || l.meta.IdleStops[at].FiredIn > entry)
 }
 
 // listIdle follows a change of an order. old may be nil. It comes before reindex, since a stop that rests again takes the same place.
@@ -51,7 +55,7 @@ func (l *Ledger) dropIdle(at int, o *order.Order) {
 // readIdle starts to read the triggers of the idle stops that a new suspension covers.
 func (l *Ledger) readIdle(s *order.Suspension) {
 	for at, stop := range l.meta.IdleStops {
-		if o := l.order(stop.Order); s.Covers(o.Spec) {
+		if o := l.order(stop.Order); stop.FiredIn == 0 && s.Covers(o.Spec) {
 			l.setRead(&l.meta.IdleStops[at], o, true)
 		}
 	}
@@ -78,10 +82,10 @@ func (t *triggers) keepIdle(o *order.Order, kept bool) {
 // fireIdle takes an idle stop whose trigger is true. If it is suspended, another keeper may trade it, so it is idle no more.
 func (l *Ledger) fireIdle(at int, o *order.Order) {
 	if slices.ContainsFunc(l.meta.Suspensions, func(s *order.Suspension) bool { return s.LiftedBy == "" && s.Covers(o.Spec) }) {
-		l.dropIdle(at, o)
-	} else {
-		l.setRead(&l.meta.IdleStops[at], o, false)
+		l.meta.IdleStops[at].FiredIn = l.meta.Applied
+		l.sumAlso("", uint64(o.ID))
 	}
+	l.setRead(&l.meta.IdleStops[at], o, false)
 }
 
 func (l *Ledger) loadIdle() {

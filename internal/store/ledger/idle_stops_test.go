@@ -10,11 +10,11 @@ import (
 )
 
 // Bug 964. The letters are what befalls a signed stop: its Revert, a Suspension, the Lift that cancels, Finality, a Price that fires it,
-// and a reorg that Undoes the revert.
+// a reorg that Undoes the revert, and a lift that lets it Go.
 func TestALiftTakesAStopThatRevertedOnlyIfItHasBeenDueSince(t *testing.T) {
 	for steps, spared := range map[string]bool{
-		"RSFL": true, "RSLF": true, "RPSFL": true, "RPSLF": true, "RSLPF": true, "RSLSLF": true,
-		"RSPFL": false, "RSPLF": false, "RSFPL": false, "RSLPSPLF": false,
+		"RSFL": true, "RSLF": true, "RPSFL": true, "RPSLF": true, "RSLPF": true, "RSLSLF": true, "RSLSPGF": true,
+		"RSPFL": false, "RSPLF": false, "RSFPL": false, "RSLPSPLF": false, "RSPLSPGF": false,
 		"SRFL": false, "SRLF": false, "SLRF": false, "RSURFL": false, "RSLURF": false,
 	} {
 		t.Run(steps, func(t *testing.T) {
@@ -32,6 +32,8 @@ func TestALiftTakesAStopThatRevertedOnlyIfItHasBeenDueSince(t *testing.T) {
 						lift = r.suspend(order.Suspension{Name: "all"})
 					case 'L':
 						r.liftAndCancel(lift, "")
+					case 'G':
+						r.operate(ledger.Op{Lift: lift}, "")
 					case 'F':
 						r.finalize()
 					case 'P':

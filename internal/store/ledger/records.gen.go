@@ -1540,14 +1540,15 @@ func (z *halts) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *idleStop) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
 		return
 	}
 	o = msgp.AppendBool(o, z.Read)
+	o = msgp.AppendUint64(o, z.FiredIn)
 	return
 }
 
@@ -1576,6 +1577,14 @@ func (z *idleStop) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FiredIn, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FiredIn")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1590,7 +1599,7 @@ func (z *idleStop) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *idleStop) Msgsize() (s int) {
-	s = 1 + z.Order.Msgsize() + msgp.BoolSize
+	s = 1 + z.Order.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -2331,14 +2340,15 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.IdleStops)))
 	for za0009 := range z.IdleStops {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.IdleStops[za0009].Order.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "IdleStops", za0009, "Order")
 			return
 		}
 		o = msgp.AppendBool(o, z.IdleStops[za0009].Read)
+		o = msgp.AppendUint64(o, z.IdleStops[za0009].FiredIn)
 	}
 	return
 }
@@ -2719,6 +2729,14 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0012--; zb0012 == 0 {
 					break
 				}
+				z.IdleStops[za0009].FiredIn, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "IdleStops", za0009, "FiredIn")
+					return
+				}
+				if zb0012--; zb0012 == 0 {
+					break
+				}
 				for ; zb0012 > 0; zb0012-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -2779,7 +2797,7 @@ func (z *meta) Msgsize() (s int) {
 	}
 	s += msgp.ArrayHeaderSize
 	for za0009 := range z.IdleStops {
-		s += 1 + z.IdleStops[za0009].Order.Msgsize() + msgp.BoolSize
+		s += 1 + z.IdleStops[za0009].Order.Msgsize() + msgp.BoolSize + msgp.Uint64Size
 	}
 	return
 }

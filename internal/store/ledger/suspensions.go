@@ -192,7 +192,7 @@ func (l *Ledger) noteLastTries(s *order.Suspension) {
 func (l *Ledger) liftAfter(o *order.Order, slot order.Slot) *order.Suspension {
 	for _, last := range l.meta.LastTries {
 		signedBefore := slices.ContainsFunc(last.Next, func(next order.Slot) bool { return next.Lane == slot.Lane && slot.Nonce < next.Nonce })
-		if signedBefore && isClients(o) && last.Lifted.MayCancel(o.Spec) && (!l.isIdle(o) || last.Lifted.DueIn(o, l.now) != 0) {
+		if signedBefore && isClients(o) && last.Lifted.MayCancel(o.Spec) && (!l.wasIdleIn(o, last.Lifted.LiftedIn) || last.Lifted.DueIn(o, l.now) != 0) {
 			return last.Lifted
 		}
 	}

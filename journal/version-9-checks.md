@@ -1,0 +1,43 @@
+# How version 9's fixes were checked
+
+**The problem.** Half of version 8's fixes had added a bug. So each family of fixes was given to an independent tester, a model, who ran it on real processes. The mends of their finds went to further testers.
+
+**What that showed.** All eight of those testers found bugs, and most were new with a fix. The worst were a lift that cancelled a stop that it should have spared (964), and a block of 50 logs that stopped a watch (873). Others were a run that was signed on changed terms (864), and trades that stood twice in the archive (948). None saw a key trade twice.
+Second and third mends had faults too: see 846, 964, 983 and 997. Each was a remembered flag or a timer that had been added for one case.
+
+## Not tried by any tester
+
+- The last mends of 860, 901, 964 and 983, and the fixes of 949 and 972.
+- The fixes of 945 and 971, and the mend of 846 for two reorgs. Those were only read, or run with their first script.
+- Most fixes beside a finality of minutes.
+
+## Not run
+
+- **No soak has run** since [bug 778's](bug-778-disputed-noops-of-stops.md) judges were changed.
+- Clusters of mixed builds ran only for watches, lifts, blocked stops, the backup and the ordinary upgrade.
+
+## Judges that second readers found loose
+
+| Judge | What it lets pass |
+|---|---|
+| The simulation's lifts | It never requires that a stop which reverted, and then fired under the suspension, is cancelled. Two scenarios do. |
+| `hasDisowned` | A no-op after a lost block, or after the block of the run's own trade |
+| `readingSaved` | A reading that a leader hears and never proposes counts as an outage. |
+| A lost top-up | It need not be looked up if the last leader's file lacks its chain. |
+| `latelyIgnored` | It does not require the manual's 3 s. |
+
+No second reader has seen the record of a lane's reads for bug 950, or the new exemptions in the ledger's test of constants. The twins of the watches' judge always have a trigger, and never a `max_fee`.
+
+## Leads
+
+None of these was shown twice, or traced.
+
+- A leader resigned as stalled while a million guarded stops fired on an overloaded host.
+- While a new leader reviews its queue, `max_queued` counts only what it has reached. Each change of a suspension starts that review again.
+- One slow sift cuts the size of sifts to 8, and behind distant endpoints it may double only every 30 s.
+- A refusal that spells out its sender's address makes a group of each key. Twenty blocked stops among 6,000 then took 10 s, against under 2.
+- An order with no trigger that rests for the whole of a short suspension may look as if it had never been due.
+- Lanes show `chain_unreachable` when one relay is down and the other only rations.
+- A top-up of one wei, on a nonce that was signed in vain, may leave the larger amount counted against the cap.
+- Two backups of one shard, on a bucket that lists late, can take one number for their series.
+- In a fuzz of the archive's days, a `watch add` after a `watch remove` was refused. The new check of risks probably meant that.
