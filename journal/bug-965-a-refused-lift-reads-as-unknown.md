@@ -1,14 +1,12 @@
 # Bug 965: a lift that one shard refused read as an unknown outcome
 
-**Found by** an independent tester, a model. **Fixed.**
+**Found by** an independent tester, a model. **Open.**
 
 **How it showed.** One of two shards was recovering. `suspend lift --cancel` repeated for 10 s, and then said that its outcome was unknown. The other shard had been lifted.
 
 **Cause.** The API answered 504 whenever some shard had the change and another did not, even if each had answered.
 
-**Fix.** If every shard's answer is known, it answers 409 at once. That names the shards that have the change, the one that refuses, and why. The same holds for `suspend add`.
-The other shards are still lifted, as they are beside one that is down. Asking them all first could not prevent that, since a recovery can begin in between.
+**A fix that was undone.** c091dfeb answered 409 at once if every shard's answer was known. But `suspend lift` beside a shard that is down names no setting for it, and lists again after an unknown outcome. A shard that came back during that request refused it, and the 409 then ended the command with the suspension still standing there. The page's test of bug 885 failed by that.
+The command must list again after such a refusal before that answer can return.
 
-**Cost.** A 409 from these two calls can follow a change in some shards.
-
-**Test.** `TestALiftThatOneShardRefusesSaysSoAndThatTheOthersHaveIt`.
+**Test.** `TestOpenBug965ALiftThatOneShardRefusesSaysSoAndThatTheOthersHaveIt` is expected to fail.
