@@ -3,7 +3,7 @@
 `kestrel bench --trace` [follows each order](../internal/lab/bench/README.md#where-the-time-goes) through the nodes. Times are milliseconds from the block that moves the price. The chain is the model of Base, behind three ordinary providers, and a signature takes 100 ms.
 Every case has its full size: 11,279 stops at default settings, 5 stores, 3 signers, 24 executors and 16 keys. Every audit behind these tables was clean, and no order was lost.
 
-**`R2` is bound by its providers' gas, and takes 1.08 to 1.29 times the least that this allows. Kestrel's machines mostly wait.** [The third table](#the-third-table) is the newest, and [the last section](#what-stands-in-the-way) says what is left. The first two are from before [bug 733's fix](cascade-figures.md#with-each-members-whole-trial-alone).
+**`R2` is bound by its providers' gas, and takes 1.08 to 1.29 times the least that this allows. Kestrel's machines mostly wait.** [The third table](#the-third-table) is version 8's last, [version 9 has its own](where-the-time-goes-in-version-9.md), and [the last section](#what-stands-in-the-way) says what is left. The first two are from before [bug 733's fix](cascade-figures.md#with-each-members-whole-trial-alone).
 
 **The question for separate machines.** On one machine, 33 processes share their cores, a disk and a loopback. Does a network, or a leader with a machine of its own, change where the time goes?
 And which limit comes first at ten times the cascade, with more gas, beside a million stops, with one hot tag or market, and on four shards? The machine at hand was too busy to time those.
