@@ -153,7 +153,8 @@ func (p Probe) Read(result []byte) (word uint256.Int, ok bool) {
 
 // Digest names the probe. The log holds these names, so that of an older probe must not change when Probe gains a field.
 func (p Probe) Digest() common.Hash {
-	encoded := msgp.AppendBytes(msgp.AppendArrayHeader(make([]byte, 0, p.Msgsize()), 3), p.To[:])
+	var room [192]byte // Most fit, and so need no allocation.
+	encoded := msgp.AppendBytes(msgp.AppendArrayHeader(room[:0], 3), p.To[:])
 	encoded = msgp.AppendUint32(msgp.AppendBytes(encoded, p.Data), p.Word)
 	if p.Append != nil {
 		encoded = msgp.AppendString(msgp.AppendString(encoded, p.Append.Source), p.Append.ID)

@@ -13,6 +13,8 @@ import (
 const (
 	changesPerHandover = 128
 	bytesPerHandover   = 32 << 10
+	// stepsAhead is how far a firing may run ahead of the dispatcher.
+	stepsAhead = 64
 )
 
 // applyDecoded applies entries that this node did not propose. It decodes the large ones all at once, and proves each
@@ -59,7 +61,7 @@ func applyBeside(state *ledger.Ledger, leader *dispatch.Leader, index uint64, co
 			return
 		}
 		if steps == nil {
-			steps = make(chan step, len(command.Ops))
+			steps = make(chan step, len(command.Ops)+stepsAhead)
 			now := clock()
 			absorbing.Go(func() {
 				for next := range steps {

@@ -175,8 +175,10 @@ func (w *world) post(m wire.Message) {
 	w.inbox = append(w.inbox, decoded)
 }
 
+func (w *world) pass() { w.now.Monotonic, w.now.Wall = w.now.Monotonic+beat, w.now.Wall.Add(beat) }
+
 func (w *world) beat(requests int) {
-	w.now.Monotonic, w.now.Wall = w.now.Monotonic+beat, w.now.Wall.Add(beat)
+	w.pass()
 	var done atomic.Bool
 	go func() {
 		defer done.Store(true)
@@ -187,6 +189,11 @@ func (w *world) beat(requests int) {
 			runtime.Gosched()
 		}
 	}
+	w.lead()
+}
+
+// lead does a beat's work under the leader's lock.
+func (w *world) lead() {
 	for _, p := range w.proposed {
 		var outcomes []ledger.Outcome
 		var changes []ledger.Change

@@ -49,9 +49,10 @@ type following struct {
 	// see all that the chain shows of a lost history, and know which lanes had started before it.
 	deferred bool
 	book     book
-	firing   firing
 	sifting  sifting
 	lull     lull
+	// firing, unless nil, has the newest readings that have left stops unfired.
+	firing *wire.Observation
 	// unreadable says, by digest, why trigger calls gave no reading when they were last read. It is
 	// replaced, never changed.
 	unreadable map[common.Hash]*order.LastCheck
@@ -135,7 +136,9 @@ func (l *Leader) observation(s *session, seen *wire.Observation) {
 				l.creditTopUps(c, seen)
 				c.matched = c.matched || seen.Compared && !ruled.Compared && !answer.Stopped && seen.At == c.state.Cursor
 				l.observed(c, s, *answer)
-				l.fireRest(c, ruled)
+				if out.Followed.Overflowed {
+					l.keepFiring(c, ruled)
+				}
 			}
 		})
 	}

@@ -78,7 +78,7 @@ func (l *Leader) noteReadings(c *chainState, seen *wire.Observation, firing []wi
 			u.readIn, u.readAt = seen.At.Number, now
 		}
 	}
-	u.delayed = u.delayed && c.firing.proposed
+	u.delayed = u.delayed && c.firing != nil
 	if u.readSince == nil {
 		return
 	}

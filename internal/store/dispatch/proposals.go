@@ -126,7 +126,7 @@ func (l *Leader) sendProposal() time.Duration {
 		l.sendCommand()
 	}
 	// An entry in flight may do what is due.
-	idle := p.pendingBytes == 0 && len(p.paced) == 0
+	idle := p.pendingBytes == 0 && len(p.paced) == 0 && !l.isFiring()
 	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledgerHasWork()) {
 		return never
 	}
@@ -148,6 +148,7 @@ func (l *Leader) sendCommand() {
 	size := sent.take(&p.urgent, l.cfg.Limits.Bytes) + sent.take(&p.requests, l.requestBytes())
 	p.noteEntry(waiting, len(p.urgent)+len(p.requests), sent.sentAt)
 	sent.take(&p.paced, pacedBytes+size/pacedShare)
+	sent.take(new(l.firings()), l.cfg.Limits.Bytes)
 	p.standing = p.standing && len(p.requests) > 0
 	command := &ledger.Command{Time: l.now.Wall, Margin: l.timerMargin(), Ops: make([]ledger.Op, len(sent.proposals))}
 	for i, next := range sent.proposals {

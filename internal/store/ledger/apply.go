@@ -44,7 +44,7 @@ func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
 	return l.ApplyInSteps(index, command, func([]Outcome, []Change) {})
 }
 
-// ApplyInSteps is Apply that also gives soFar, after each operation, the start of what it will return. Any goroutine may read that.
+// ApplyInSteps is Apply that also gives soFar, after each operation and within a large firing, the start of what it will return. Any goroutine may read that.
 func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outcome, []Change)) ([]Outcome, []Change) {
 	l.meta.Applied = index
 	if command == nil {
@@ -81,10 +81,12 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 		l.dateUnmarked()
 	}
 	outcomes, before := make([]Outcome, len(command.Ops)), l.meta.LastOrder
+	done := 0
+	l.showSoFar = func() { soFar(outcomes[:done], l.changes) }
 	for i := range command.Ops {
 		outcomes[i] = l.apply(&command.Ops[i])
-		l.telling = telling{}
-		soFar(outcomes[:i+1], l.changes)
+		l.telling, done = telling{}, i+1
+		l.showSoFar()
 	}
 	if l.version < 3 {
 		l.clearSettingsVersions()

@@ -107,7 +107,7 @@ func (w *watch) restingBy(updated bool) int {
 // bounds returns the threshold of each comparison that is passed first, or nil if one has no such threshold.
 func (w *watch) bounds() (bounds []wire.Bound) {
 	for least, more := w.orders.Min(); more; {
-		end := threshold{Condition: &order.Condition{Op: least.Op, Signed: least.Signed}, id: ^order.ID(0), early: least.early, updated: least.updated}
+		end := threshold{Bound: wire.Bound{Op: least.Op, Signed: least.Signed}, id: ^order.ID(0), early: least.early, updated: least.updated}
 		end.Value.SetAllOne()
 		if end.Signed {
 			end.Value.Rsh(&end.Value, 1)
@@ -121,7 +121,7 @@ func (w *watch) bounds() (bounds []wire.Bound) {
 		if least.Op <= order.Ne && least.Value != most.Value {
 			return nil
 		}
-		bounds, more = append(bounds, wire.Bound{Op: first.Op, Signed: first.Signed, Value: first.Value}), false
+		bounds, more = append(bounds, first.Bound), false
 		w.orders.Ascend(end, func(t threshold) bool { least, more = t, true; return false })
 	}
 	return bounds
@@ -143,12 +143,11 @@ func (l *Ledger) Firing(chainID uint64, readings []wire.Reading) (firing []wire.
 	return firing
 }
 
-func (w *watch) firesAny(reading *wire.Reading) (found bool) {
-	passed(w.orders, reading, func(order.ID) bool {
-		found = true
-		return false
-	})
-	return found
+func (w *watch) firesAny(reading *wire.Reading) bool {
+	for range passed(w.orders, reading) {
+		return true
+	}
+	return false
 }
 
 // ListProbes returns the wanted ones among the distinct trigger calls of a chain's resting orders.

@@ -264,6 +264,8 @@ type Followed struct {
 	Stopped bool
 	// Compared means that every lane has been compared with the chain's nonces.
 	Compared bool
+	// Overflowed means that its readings may fire more stops than one operation could.
+	Overflowed bool
 }
 
 // Change is one order's replacement. Old is nil for a new order.

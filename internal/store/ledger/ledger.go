@@ -54,6 +54,8 @@ type Ledger struct {
 	now     order.Time
 	time    order.Interval
 	changes []Change
+	// showSoFar gives them to ApplyInSteps's caller.
+	showSoFar func()
 	// superseded counts the members of oco sets that it has stopped.
 	superseded int
 	// unminedByTag is what unminedCalls has listed, by chain.

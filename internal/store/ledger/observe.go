@@ -146,9 +146,8 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 		l.startLanes(c, seen.Accounts)
 	}
 	// While the follower catches up, triggers are read ahead of it. Their orders are checked at the head, as any others are.
-	if atCursor || l.version >= 5 && seen.At.Number > c.Cursor.Number {
-		l.fire(c, seen.Readings, seen.At.Number, c.Cursor.Number)
-	}
+	fires := atCursor || l.version >= 5 && seen.At.Number > c.Cursor.Number
+	overflowed := fires && l.fire(c, seen.Readings, seen.At.Number, c.Cursor.Number)
 	if final := seen.Final; final != nil && c.Fork == 0 {
 		if b := c.block(final.Number); b != nil && (b.Ref == *final || atCursor && final.Hash == (common.Hash{})) {
 			agreed := c.agreedTo()
@@ -157,7 +156,7 @@ func (l *Ledger) believe(c *chain, seen *wire.Observation) *Followed {
 			l.finalize(c, number)
 		}
 	}
-	return &Followed{Next: min(next, c.Cursor.Number+1), Compared: atCursor && seen.Compared}
+	return &Followed{Next: min(next, c.Cursor.Number+1), Compared: atCursor && seen.Compared, Overflowed: overflowed}
 }
 
 // leap makes every remembered block final, forgets them, and begins again at a later one, as begin does.

@@ -17,11 +17,7 @@ func TestAReadingVisitsNoStopThatIsReadInAnotherWay(t *testing.T) {
 		book.add(&order.Order{ID: order.ID(id + 1), State: order.Waiting, Spec: &order.Spec{Trigger: trigger, Guarded: guarded}})
 	}
 	for updated, want := range map[bool]order.ID{false: 1, true: 2} {
-		var visited []order.ID
-		passed(book.watches[trigger.Probe.Digest()].orders, &wire.Reading{Updated: updated}, func(id order.ID) bool {
-			visited = append(visited, id)
-			return true
-		})
+		visited := slices.Collect(passed(book.watches[trigger.Probe.Digest()].orders, &wire.Reading{Updated: updated}))
 		if !slices.Equal(visited, []order.ID{want}) {
 			t.Errorf("a reading for order %d visits %v", want, visited)
 		}
@@ -33,8 +29,7 @@ func TestOpenBug356AReadingVisitsNoStopThatRestsAfterItsCheck(t *testing.T) {
 	var book triggers
 	trigger := &order.Condition{Op: order.Lte}
 	book.add(&order.Order{ID: 1, State: order.Waiting, Spec: &order.Spec{Trigger: trigger}, LastCheck: &order.LastCheck{RestUntil: order.Time(0).Add(maxRest)}})
-	passed(book.watches[trigger.Probe.Digest()].orders, &wire.Reading{}, func(order.ID) bool {
+	for range passed(book.watches[trigger.Probe.Digest()].orders, &wire.Reading{}) {
 		t.Error("it visits a stop that it cannot fire")
-		return true
-	})
+	}
 }

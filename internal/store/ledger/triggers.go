@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"cmp"
-	"time"
-
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 	"github.com/tidwall/btree"
@@ -13,17 +10,9 @@ import (
 )
 
 const (
-	// firingsPerOp bounds a command's time, far below that for which a leader resigns. A leader proposes the readings again for the rest.
-	// Before version 8 the bound is firingsPerBlock.
-	firingsPerOp, firingsPerBlock = 6000, 25_000
 	// maxWatches and maxWatchBytes bound a chain's distinct trigger calls. They leave room for 100,000 beside what is kept in reserve.
 	maxWatches    = 120_000
 	maxWatchBytes = 24 << 20
-	// restAfterCheck is how long a failed check holds for its block's number. A reorg may put
-	// another block there, and on a chain without empty blocks no later one need come.
-	restAfterCheck = 5 * time.Second
-	// maxRest is the longest that any check keeps an order from firing.
-	maxRest = 5 * time.Second
 )
 
 // triggers indexes one chain's resting orders by probe, then by threshold, so that a reading costs
@@ -44,8 +33,6 @@ type triggers struct {
 	// early has the resting orders whose MinBlock is past armedTo. Both may differ between replicas.
 	early   *btree.BTreeG[earlyOrder]
 	armedTo uint64
-	// overflowed is for TakeOverflow, and may differ too.
-	overflowed bool
 }
 
 type watch struct {
@@ -65,8 +52,9 @@ type watch struct {
 	plain int
 }
 
+// threshold is a trigger's comparison. It has no pointer, so neither a search nor the garbage collector visits an order for it.
 type threshold struct {
-	*order.Condition
+	wire.Bound
 	id order.ID
 	// early puts it where no reading looks.
 	early bool
@@ -75,7 +63,11 @@ type threshold struct {
 	urgent  bool
 }
 
-func (a threshold) class() int {
+func (a *threshold) holds(word *uint256.Int) bool {
+	return (&order.Condition{Op: a.Op, Signed: a.Signed, Value: a.Value}).Holds(word)
+}
+
+func (a *threshold) class() int {
 	class := int(a.Op)
 	if a.early {
 		class += int(order.Gte)
@@ -90,7 +82,12 @@ func (a threshold) class() int {
 }
 
 func (a threshold) before(b threshold) bool {
-	return cmp.Or(cmp.Compare(a.class(), b.class()), order.Compare(&a.Value, &b.Value, a.Signed), cmp.Compare(a.id, b.id)) < 0
+	if a.class() != b.class() {
+		return a.class() < b.class()
+	} else if a.Value == b.Value {
+		return a.id < b.id
+	}
+	return order.Compare(&a.Value, &b.Value, a.Signed) < 0
 }
 
 func resting(o *order.Order) bool {
@@ -152,7 +149,9 @@ func (t *triggers) remove(o *order.Order) {
 
 // rest puts an order among those that a reading can fire, or takes it out.
 func (t *triggers) rest(w *watch, o *order.Order, rests bool) {
-	before, place := w.orders.Len(), threshold{o.Spec.Trigger, o.ID, o.Spec.MinBlock > t.armedTo, o.Spec.RestsBehindUpdate(), o.Spec.Priority == order.Urgent}
+	trigger := o.Spec.Trigger
+	bound := wire.Bound{Op: trigger.Op, Signed: trigger.Signed, Value: trigger.Value}
+	before, place := w.orders.Len(), threshold{bound, o.ID, o.Spec.MinBlock > t.armedTo, o.Spec.RestsBehindUpdate(), o.Spec.Priority == order.Urgent}
 	w.keep(place, rests)
 	if place.early {
 		keep(t.early, earlyOrder{o.Spec.MinBlock, place, w}, rests)
@@ -179,86 +178,6 @@ func (w *watch) keep(place threshold, kept bool) {
 // NewTree returns an ordered set for use by one goroutine.
 func NewTree[T any](before func(a, b T) bool) *btree.BTreeG[T] {
 	return btree.NewBTreeGOptions(before, btree.Options{NoLocks: true})
-}
-
-// passed visits those of a watch's orders whose trigger a reading shows to be true, until visit returns false.
-func passed(orders *btree.BTreeG[threshold], reading *wire.Reading, visit func(order.ID) bool) {
-	word := &reading.Value
-	for op := order.Eq; op <= order.Gte; op++ {
-		for _, signed := range []bool{false, true} {
-			// The true thresholds start at the word for these, and at the lowest value for the rest.
-			from := threshold{Condition: &order.Condition{Op: op, Signed: signed}, updated: reading.Updated}
-			if op == order.Eq || op == order.Lt || op == order.Lte {
-				from.Value = *word
-			} else if signed {
-				from.Value.Lsh(uint256.NewInt(1), 255)
-			}
-			orders.Ascend(from, func(t threshold) bool {
-				if t.class() != from.class() {
-					return false
-				}
-				if t.Holds(word) {
-					return visit(t.id)
-				}
-				return op == order.Lt || op == order.Ne // They skip the word itself and go on.
-			})
-		}
-	}
-}
-
-// fire queues the orders whose triggers are true at a block, for checks at another or later. From version 8 the urgent ones come first.
-func (l *Ledger) fire(c *chain, readings []wire.Reading, at, block uint64) {
-	c.triggers.arm(block)
-	left := firingsPerBlock
-	if l.version >= BlocksFrom {
-		left = firingsPerOp - l.fireAmong(func(w *watch) *btree.BTreeG[threshold] { return w.urgent }, firingsPerOp, c, readings, at, block)
-	}
-	c.triggers.overflowed = l.fireAmong(func(w *watch) *btree.BTreeG[threshold] { return w.orders }, left, c, readings, at, block) == left
-}
-
-// fireAmong fires at most so many of some orders of each watch, and returns how many.
-func (l *Ledger) fireAmong(orders func(*watch) *btree.BTreeG[threshold], most int, c *chain, readings []wire.Reading, at, block uint64) int {
-	type firing struct {
-		order   *order.Order
-		reading *wire.Reading
-	}
-	var fired []firing
-	for i := range readings {
-		w := c.triggers.watches[readings[i].Probe]
-		if w == nil || orders(w) == nil {
-			continue
-		}
-		passed(orders(w), &readings[i], func(id order.ID) bool {
-			o := l.order(id)
-			if len(fired) < most && block >= o.Spec.MinBlock && !l.restsAfter(o.LastCheck, block) {
-				fired = append(fired, firing{o, &readings[i]})
-			}
-			return len(fired) < most
-		})
-	}
-	for _, f := range fired {
-		if place, idle := l.findIdle(f.order); idle {
-			l.fireIdle(place, f.order)
-		} else if !f.order.HasSlot() { // Else it was idle, and an earlier reading has fired it.
-			l.fireAs(f.order, f.reading, at, block)
-		}
-	}
-	return len(fired)
-}
-
-// TakeOverflow reports, once, whether a chain's last readings may have left orders unfired. It changes the effect of no entry.
-func (l *Ledger) TakeOverflow(chainID uint64) (overflowed bool) {
-	t := &l.chains[chainID].triggers
-	overflowed, t.overflowed = t.overflowed, false
-	return overflowed
-}
-
-// restsAfter reports whether an order's last check still keeps it from firing at a block.
-func (l *Ledger) restsAfter(check *order.LastCheck, block uint64) bool {
-	if check == nil || l.version >= 3 && l.now < check.At.Add(-maxRest) {
-		return false // A check that was dated far ahead must not disarm its order for that long.
-	}
-	return (l.now < check.RestUntil || check.Block >= block && l.now < check.At.Add(restAfterCheck))
 }
 
 // CanWatch reports whether a probe is watched already, or there is room for it.

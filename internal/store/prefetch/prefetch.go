@@ -37,6 +37,29 @@ func Orders(orders []*order.Order) (sum int) {
 	return sum
 }
 
+// Stops is Orders for those that are about to fire. They have rested for long, so not even their addresses are at hand.
+//
+//go:noinline
+func Stops(stops []*order.Order) (sum int) {
+	for _, o := range stops {
+		sum += int(o.ID) + int(o.MinBlock) + len(o.Attempts) + len(o.Successor) + len(o.Appended) + len(o.CancelledBy) + int(o.LoneFrom) + int(o.Told.Failed) + len(o.Forerunners)
+	}
+	for _, o := range stops {
+		if sum += fields(o.Spec) + len(o.Spec.Postconditions) + int(o.Spec.Call.Value[0]); o.SubmittedBy != "" {
+			sum += int(o.SubmittedBy[0])
+		}
+	}
+	for _, o := range stops {
+		sum += key(o.Spec) + int(o.Spec.Trigger.Probe.To[0]) + int(o.Spec.Trigger.Value[3])
+	}
+	for _, o := range stops {
+		if data := o.Spec.Trigger.Probe.Data; len(data) > 0 {
+			sum += int(data[0]) + int(data[len(data)-1])
+		}
+	}
+	return sum
+}
+
 // Specs does the same for specs that are about to be judged and saved.
 //
 //go:noinline
