@@ -18,8 +18,8 @@ const longestTurn = 8 * time.Second
 // largeCheck is how many queries make a third endpoint's answers dearer than the wait for a slow one now and then.
 const largeCheck = 16
 
-// largeCarrier is the bytes of about as many members.
-const largeCarrier = 400 * largeCheck
+// largeCarrier is the bytes of about as many members. Fewer count as large too if their runs take heavyGas, as those of seven trials do.
+const largeCarrier, heavyGas = 400 * largeCheck, 5_000_000
 
 // thriftyBatch is the size past which a larger batch saves few calls.
 const thriftyBatch = 64
@@ -233,11 +233,19 @@ func (p *Part) leaveTo(chosen panel, patience time.Duration) {
 
 func (p *Part) isLarge() bool { return p.units >= largeCheck || p.hasLargeCarrier() }
 
-func (p *Part) hasLargeCarrier() bool {
-	return slices.ContainsFunc(p.reading.queries, isLargeCarrier)
-}
+func (p *Part) hasLargeCarrier() bool { return p.largeCarrier() != nil }
 
-func isLargeCarrier(q chain.Query) bool { return q.Carrier && len(q.Call.Data) >= largeCarrier }
+// largeCarrier returns the run of a carrier with which the reading becomes large, or nil.
+func (p *Part) largeCarrier() *chain.Query {
+	var gas uint64
+	for i := range p.reading.queries {
+		q := &p.reading.queries[i]
+		if gas += q.Likely; q.Carrier && (len(q.Call.Data) >= largeCarrier || gas >= heavyGas) {
+			return q
+		}
+	}
+	return nil
+}
 
 // isShort reports whether some endpoint's quota holds checks back.
 func (s *Set) isShort(now time.Time) bool {

@@ -13,8 +13,8 @@ import (
 
 // choose returns two of some endpoints, which are in the order of richerFirst. Two that are near are the exchange's own, and keep all.
 func (p *Part) choose(ready panel, now time.Time) panel {
-	large := slices.IndexFunc(p.reading.queries, isLargeCarrier)
-	if large < 0 || max(ready[0].roundTrip(), ready[1].roundTrip()) <= near {
+	large := p.largeCarrier()
+	if large == nil || max(ready[0].roundTrip(), ready[1].roundTrip()) <= near {
 		return ready[:2]
 	}
 	alike := ready.those(func(e *Endpoint) bool {
@@ -24,6 +24,6 @@ func (p *Part) choose(ready panel, now time.Time) panel {
 		return ready[:2]
 	}
 	slices.SortFunc(alike, func(a, b *Endpoint) int { return cmp.Compare(a.Place, b.Place) })
-	first := int(p.reading.queries[large].Deal % uint64(len(alike)))
+	first := int(large.Deal % uint64(len(alike)))
 	return panel{alike[first], alike[(first+1)%len(alike)]}
 }

@@ -1,0 +1,26 @@
+package endpoint
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+)
+
+// A member without a limit runs four times, so a carrier of few bytes can take much of a provider's second.
+func TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProviders(t *testing.T) {
+	for gas, repeated := range map[uint64]bool{heavyGas / 2: true, heavyGas: false} {
+		r := newRig(t, &node{trip: 30 * ms}, &node{trip: 70 * ms}, &node{trip: 80 * ms})
+		run := probe
+		run.Carrier, run.Likely = true, gas/4
+		r.nextBlock()
+		r.pass(90 * ms)
+		for _, n := range r.nodes {
+			n.trip, n.reads = 300*ms, 0
+		}
+		a, _ := r.read(Check, slices.Repeat([]chain.Query{run}, 4)...)
+		if asked := r.nodes[0].reads + r.nodes[1].reads + r.nodes[2].reads; !a.Agreed || asked > 2 != repeated {
+			t.Errorf("with %d gas it gives %t, and was run %d times", gas, a.Agreed, asked)
+		}
+	}
+}
