@@ -21,8 +21,8 @@ var (
 const (
 	// The oracle is asked about so many bytes and so much gas. Both fees rise no faster beyond those.
 	sampleBytes, sampleGas = 1000, 1_000_000
-	// envelopeBytes is more than a transaction adds to its data, with its mark.
-	envelopeBytes = 200
+	// EnvelopeBytes is more than a transaction adds to its data, with its mark.
+	EnvelopeBytes = 200
 	// l1FeeRise is how many times the L1 fee may rise while a call waits. Ethereum's base fee takes over a minute to double.
 	l1FeeRise = 2
 )
@@ -60,7 +60,7 @@ func SurchargeOf(answers []Answer) (_ Surcharge, known bool) {
 
 // Most returns what to set aside for a call with so many bytes of data and this gas limit.
 func (s Surcharge) Most(size int, gas uint64) uint64 {
-	fee := new(uint256.Int).Mul(uint256.NewInt(s.PerByte), uint256.NewInt(l1FeeRise*uint64(size+envelopeBytes)))
+	fee := new(uint256.Int).Mul(uint256.NewInt(s.PerByte), uint256.NewInt(l1FeeRise*uint64(size+EnvelopeBytes)))
 	fee.Add(fee, new(uint256.Int).Mul(uint256.NewInt(s.PerGas), uint256.NewInt(gas)))
 	return saturated(fee.AddUint64(fee, s.Flat))
 }

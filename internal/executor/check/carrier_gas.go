@@ -162,11 +162,11 @@ func (c *Carriage) need(members []Passage, calldata []byte) uint64 {
 		peak = max(peak, before+more+spareSlots*params.SstoreSetGas+m.member.Headroom(size))
 		kept, spent, growth = kept+m.Uses, spent+m.Uses+ownGasEach, growth+m.Uses/growthPart
 	}
-	forData := size * params.TxDataNonZeroGasEIP2028
+	forData, charged := size*params.TxDataNonZeroGasEIP2028, size
 	if calldata != nil {
-		forData = chain.IntrinsicGas(calldata) - params.TxGas
+		forData, charged = chain.IntrinsicGas(calldata)-params.TxGas, min(uint64(len(calldata)+chain.EnvelopeBytes), size)
 	}
-	return params.TxGas + size*c.ByteGas + max(forData+peak+c.Manifest.Reserve, size*dearestByte)
+	return params.TxGas + charged*c.ByteGas + max(forData+peak+c.Manifest.Reserve, size*dearestByte)
 }
 
 // Limit returns the gas limit of a carrier whose members have passed together. Without its calldata, that is the most that it can be.
