@@ -242,6 +242,8 @@ type Answer struct {
 	UpdateFailed bool
 	// Fetched, unless zero, is a hash of the bytes that were appended to the call.
 	Fetched uint64
+	// Ran, for a carrier, is how long the endpoint that answered last took beyond its round trip.
+	Ran time.Duration
 }
 
 // Earlier is an answer at another block than the one that was asked about.

@@ -54,6 +54,8 @@ type Ready struct {
 	GuardTrouble string
 	// OrderTime is how long all the endpoints' quotas together take to pay for one plain order. It is zero if they are no limit.
 	OrderTime time.Duration
+	// Ran is how long Batch's carriers ran and queued at the endpoint that answered last. Zero means that it is not known.
+	Ran time.Duration
 }
 
 // Support is what stands behind a failed check.
@@ -143,7 +145,7 @@ type Work struct {
 	Carriers []int
 	// Version is the shard's. Leaders of version 6 leave it zero.
 	Version uint8
-	// Deal counts the chain's guarded batches. It chooses their endpoints, so that each gets an even part of the gas.
+	// Deal counts the chain's batches of carriers that are not urgent. It chooses their endpoints, so that each gets an even part of the gas.
 	Deal uint64
 	// Widest, unless zero, is the most gas that its members' wide limits may give a carrier. Leaders of version 8 leave it zero.
 	Widest uint64

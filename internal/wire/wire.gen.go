@@ -11500,8 +11500,8 @@ func (z *Reading) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 16
-	o = append(o, 0xdc, 0x0, 0x10)
+	// array header, size 17
+	o = append(o, 0xdc, 0x0, 0x11)
 	o, err = z.Lane.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lane")
@@ -11552,6 +11552,7 @@ func (z *Ready) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendString(o, z.GuardTrouble)
 	o = msgp.AppendDuration(o, z.OrderTime)
+	o = msgp.AppendDuration(o, z.Ran)
 	return
 }
 
@@ -11741,6 +11742,14 @@ func (z *Ready) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Ran, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ran")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11768,7 +11777,7 @@ func (z *Ready) Msgsize() (s int) {
 	} else {
 		s += z.Stall.Msgsize()
 	}
-	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + msgp.StringPrefixSize + len(z.GuardTrouble) + msgp.DurationSize
+	s += msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + (*packedAddress)(&z.Guard).Msgsize() + msgp.StringPrefixSize + len(z.GuardTrouble) + msgp.DurationSize + msgp.DurationSize
 	return
 }
 

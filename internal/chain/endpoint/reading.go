@@ -359,6 +359,9 @@ func (r *Reading) conclude(answers []chain.Answer, now time.Time) {
 			}
 		}
 		answers[i].By = first.answeredBy(i)
+		if r.queries[i].Carrier {
+			answers[i].Ran = first.ran
+		}
 		if answers[i].Behind, answers[i].Third = r.behind, r.third; r.behind {
 			answers[i].BehindAt = first.block.Number
 		}

@@ -14,8 +14,6 @@ const (
 	sampleGap = 250 * time.Millisecond
 	// An endpoint that lacks a block that it should have is asked again after retryGap, which doubles maxRetries times.
 	retryGap, maxRetries = 25 * time.Millisecond, 5
-	// An endpoint is overdue with a heavy request once it has taken promptTimes as long as another, beside its distance.
-	promptTimes = 3
 	// repeatGap is when what needs two is asked again. One lost request must not make an endpoint Silent.
 	repeatGap = 3 * time.Second
 )
@@ -83,9 +81,8 @@ type Request struct {
 	spared    panel
 	sparedFor time.Duration
 	// heavy means that it is slow for its own gas, or for that of others like it at the same providers. More tries would only lengthen
-	// their queues. So it has no repeat, and turns to another endpoint only after sparedFor, and if one has answered in as little
-	// as is then left, which sets prompt. See journal/provider-gas.md.
-	heavy, prompt bool
+	// their queues. So it has no repeat or hedge. A third try has canaries, so that any two are enough. See journal/provider-gas.md.
+	heavy bool
 	// inTurn, if set, leads. Such a request is large and in no hurry, so it is not hedged, and its time says nothing of an endpoint.
 	inTurn *Endpoint
 	// until, unless zero, is when it is done, whatever is missing.
@@ -100,6 +97,8 @@ type Request struct {
 	tries []*Try
 	// led is the first try that led and was answered.
 	led *Try
+	// ran is as in chain.Answer.
+	ran time.Duration
 	// contested means that one answer is of no use, whatever need says.
 	contested bool
 	// starting and wake are the results of the Step that is running.
@@ -280,7 +279,7 @@ func (r *Request) lead(now time.Time) {
 			last = t
 		}
 	}
-	if last != nil && (r.inTurn != nil || r.holdsBack(now)) {
+	if last != nil && (r.inTurn != nil || r.heavy) {
 		return
 	}
 	e := r.set.all.best(func(e *Endpoint) bool { return r.mayAsk(e, true, now) }, func(a, b *Endpoint) int {
@@ -329,22 +328,6 @@ func (r *Request) hedgeDelay(lead *Try) time.Duration {
 	return delay
 }
 
-// holdsBack reports whether a heavy request must not be hedged yet.
-func (r *Request) holdsBack(now time.Time) bool {
-	if !r.heavy {
-		return false
-	}
-	r.wakeAt(r.sparedUntil(), now)
-	return now.Before(r.sparedUntil())
-}
-
-func (r *Request) sparedUntil() time.Time {
-	if r.heavy && !r.prompt {
-		return r.began.Add(repeatGap)
-	}
-	return r.began.Add(r.sparedFor)
-}
-
 // second asks the endpoints that are waited for, and the others now and then, so that they can show themselves mended.
 func (r *Request) second(need need, now time.Time) {
 	for _, e := range r.set.all {
@@ -352,7 +335,7 @@ func (r *Request) second(need need, now time.Time) {
 		switch {
 		case !r.mayAsk(e, false, now):
 		case r.waitsFor(e, need, now):
-			r.start(e, r.whole, false, now)
+			r.start(e, r.whole || r.heavy && len(r.tries) > 1, false, now)
 		case r.subject == Blocks && e.State(Blocks, now) == Sound: // They are dear, and will be asked for again.
 		case !record.sampling && now.Sub(record.sampled) >= sampleGap:
 			record.sampling, record.sampled = true, now
@@ -386,7 +369,7 @@ func (r *Request) asked(e *Endpoint, leads bool) (last *Try, count int) {
 // turn returns how long the request must wait for e's budget.
 func (r *Request) turn(e *Endpoint, now time.Time) time.Duration {
 	if slices.Contains(r.spared, e) {
-		return max(r.sparedUntil().Sub(now), e.Budget.Rest(now))
+		return max(r.began.Add(r.sparedFor).Sub(now), e.Budget.Rest(now))
 	}
 	return e.Budget.Rest(now)
 }
@@ -499,12 +482,8 @@ func (r *Request) End(t *Try, result Result, now time.Time) {
 	if result != Answered {
 		r.spared, r.heavy = nil, false
 	}
-	if took := now.Sub(r.began); r.heavy && !r.prompt && took <= r.limit-r.sparedFor {
-		var farthest time.Duration
-		for _, asked := range r.tries {
-			farthest = max(farthest, asked.roundTrip())
-		}
-		r.prompt, r.sparedFor = true, min(r.sparedFor, promptTimes*took+farthest+near)
+	if result == Answered {
+		r.ran = max(now.Sub(t.began)-t.roundTrip(), 0)
 	}
 	if r.onEnd != nil {
 		r.onEnd(t)

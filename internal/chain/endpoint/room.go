@@ -213,7 +213,7 @@ func (p *Part) spare(now time.Time) {
 		p.leaveTo(chosen, min(2*max(chosen[0].usual(Queries), chosen[1].usual(Queries))+near, p.limit*2/3))
 	}
 	if p.heavy {
-		p.sparedFor = p.limit * 2 / 3
+		p.sparedFor = repeatGap
 	}
 }
 
@@ -224,10 +224,11 @@ func (p *Part) leaveTo(chosen panel, patience time.Duration) {
 		last, _ := p.asked(e, false)
 		return last == nil || last.running
 	}
-	p.onEnd = func(*Try) {
+	p.onEnd = func(t *Try) {
 		if !slices.ContainsFunc(chosen, isAwaited) { // What they have left unsettled needs another's say at once.
 			p.spared = nil
 		}
+		p.hastenThird(t)
 	}
 }
 

@@ -18,7 +18,7 @@ func (p *Part) choose(ready panel, now time.Time) panel {
 		return ready[:2]
 	}
 	alike := ready.those(func(e *Endpoint) bool {
-		return e.Budget.Credit(quota.Check, now) == ready[0].Budget.Credit(quota.Check, now)
+		return p.set.erratic(e) == p.set.erratic(ready[0]) && e.Budget.Credit(quota.Check, now) == ready[0].Budget.Credit(quota.Check, now)
 	})
 	if len(alike) <= 2 {
 		return ready[:2]

@@ -62,6 +62,8 @@ type batch struct {
 	fetch uint64
 	fetching
 	verdicts []wire.Verdict
+	// ran is as in wire.Ready.
+	ran time.Duration
 }
 
 func notAside(b *batch) bool { return !b.Aside }
@@ -134,7 +136,7 @@ func (l *Lane) stepIntake() {
 		l.tell(ready)
 	}
 	for _, b := range in.done {
-		ready.Batch, ready.Verdicts = b.Batch, b.verdicts
+		ready.Batch, ready.Verdicts, ready.Ran = b.Batch, b.verdicts, b.ran
 		l.tell(ready)
 		ready.Stall = nil
 	}

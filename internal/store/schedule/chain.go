@@ -86,7 +86,7 @@ func (s *Scheduler) Chain(id uint64) *Chain {
 	c := s.chains[id]
 	if c == nil {
 		c = &Chain{
-			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: unfedCounts{}, pacing: pacing{window: firstWindow},
+			id: id, ledger: s.ledger, shards: s.shards, byKey: map[common.Address]*Lane{}, sleeping: map[wire.Obstacle]int{}, unfedOf: unfedCounts{}, pacing: pacing{window: firstWindow, gasWindow: gasWindow{shards: s.shards}},
 			named:     ledger.NewTree((*Ticket).older),
 			naming:    ledger.NewTree(func(t, u *Ticket) bool { return t.rank < u.rank }),
 			silent:    ledger.NewTree((*Ticket).recalledSooner),

@@ -8,7 +8,8 @@ import (
 
 // A provider runs only so much gas in a second, and says so only by answering late. Checks that are late are thrown away and made again,
 // on more endpoints, so a burst that passes that rate gets nothing signed. A window therefore bounds the gas that is being simulated.
-// It settles where batches take half-way between their least time and max_check_age. See journal/pacing-carriers.md.
+// It settles where batches take half-way between their least time and max_check_age, or longer if little of that is a queue.
+// See journal/pacing-carriers.md and journal/a-mark-for-each-batch.md.
 
 const (
 	// A window begins at about four carriers' checks. It is never under leastGasWindow.
@@ -19,15 +20,22 @@ const (
 	coldCost = 1.5
 	// baseMemory is over how many batches a least time is forgotten.
 	baseMemory = 64
+	// A batch may queue for one part in queueParts of its time to spare. The rest is for those that arrive together.
+	queueParts = 4
 	// After gasPause in which no carrier was signed or late, it begins afresh.
 	gasPause = 600 * time.Millisecond
 )
 
 type gasWindow struct {
+	// shards is how many have such a window on the same providers.
+	shards int
 	// out is the gas that the batches in hand take to check, on each endpoint. size is zero until it has been learnt.
 	out, size float64
 	// regains, unless zero, is the size that it had before a pause. It doubles until it is back there, or a batch is slow.
 	regains float64
+	// settled means that a batch has been past its mark.
+	settled bool
+	runs    runs
 	// base is the least time that batches have lately taken, or zero.
 	base time.Duration
 	// timedAt is when a batch last showed its time.
@@ -78,25 +86,62 @@ func (w *gasWindow) finished(b *batch, took, limit time.Duration) {
 	if w.out -= b.simulated; w.out < 1 { // Rounding must leave nothing behind.
 		w.out = 0
 	}
-	late := took > limit*9/10
+	late := took > lateAfter(limit)
 	if b.aside || b.took == 0 && !late {
 		return
 	}
 	w.timedAt = max(w.timedAt, b.handedAt+took)
-	if base := cmp.Or(w.base, took); !late {
-		w.base = min(base+(took-base)/baseMemory, took)
+	size, growth := cmp.Or(w.size, firstGasWindow), -0.5
+	if !late || b.took != 0 && b.ran != 0 { // A distant lane's batch may come near the limit with no queue.
+		if shown := w.growth(b, size, took, limit); shown > 0 || !late {
+			growth = shown
+		}
 	}
-	growth := min(float64(w.base+limit)/2/float64(max(took, 1))-1, 1)
-	if late {
-		growth = -0.5
-	}
-	if growth <= 0 || w.size >= w.regains {
+	if growth <= 0 {
 		w.regains = 0
-	} else {
-		growth = max(growth, min((w.regains-w.size)/b.simulated, 1))
 	}
 	if used < 0.5 || used < 0.9 && growth > 0 { // So it is never much more than has been tried.
 		return
 	}
-	w.size = max(cmp.Or(w.size, firstGasWindow)+growth*b.simulated, leastGasWindow)
+	w.size = max(size+growth*b.simulated, leastGasWindow)
+}
+
+// growth learns from a batch that was written, and returns by what part of its gas it moves a window of this size.
+func (w *gasWindow) growth(b *batch, size float64, took, limit time.Duration) float64 {
+	var queued time.Duration
+	if b.ran != 0 {
+		queued = min(w.runs.add(b.simulated, b.signedPart(), b.ran), took)
+	}
+	base, unqueued := cmp.Or(w.base, took), took-queued
+	toward := max(unqueued, distantBatch)
+	if base < distantBatch { // Own nodes need a window too, once they queue.
+		toward = took
+	}
+	w.base = min(base+(toward-base)/baseMemory, took)
+	mark := (w.base + limit) / 2
+	if b.ran != 0 { // A large batch, or one behind distant endpoints, may be past that with no queue at all.
+		mark = max(mark, unqueued+(limit-unqueued)/queueParts)
+	}
+	growth := float64(mark)/float64(max(took, 1)) - 1
+	if growth <= 0 {
+		w.settled = true
+		return growth
+	}
+	if w.settled { // A provider may hide the beginning of a queue, so the window would swing.
+		growth /= 2
+	}
+	// Providers run at least as much in all as they do for one batch.
+	safe := max(w.runs.usualSpeed()*mark.Seconds()/float64(max(w.shards, 1)), w.regains)
+	return min(max(growth, (safe-size)/max(b.simulated, 1)), 1)
+}
+
+// signedPart leaves out the members that failed, which may have taken little gas.
+func (b *batch) signedPart() float64 {
+	signed := 0
+	for _, t := range b.tickets {
+		if t.state == gone {
+			signed++
+		}
+	}
+	return float64(signed) / float64(len(b.tickets))
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -10,37 +11,116 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// provide plays 10 s of a backlog behind a provider that runs so much gas a second. It returns the gas of the checks that were in time, and how many were late.
-func provide(perSecond float64, base time.Duration) (prompt float64, late int) {
-	const limit, each = 500 * time.Millisecond, 12e6
+// providers are what a backlog's checks meet.
+type providers struct {
+	// all is the gas that they run in a second, and one how fast they run one batch, if that is less.
+	all, one float64
+	// away has, for each lane in turn, what a batch takes beside its run.
+	away []time.Duration
+	// each is a batch's gas. One in every stallsEvery gets no answer.
+	each        float64
+	stallsEvery int
+	// urgent means that the first lane also checks ten single orders a second, which do not queue.
+	urgent bool
+	// silent means that lanes do not say how long a batch ran.
+	silent bool
+}
+
+// provide plays a backlog. It returns the part of the providers' gas that went to checks in time, and how many batches were late.
+func (p providers) provide(span time.Duration) (prompt float64, late int) {
+	const limit = 500 * time.Millisecond
 	var w gasWindow
 	var out []*batch
 	var busyUntil time.Duration
-	for now := time.Hour; now < time.Hour+10*time.Second; now += time.Millisecond {
-		for ; len(out) > 0 && out[0].handedAt+out[0].took <= now; out = out[1:] {
-			if w.finished(out[0], out[0].took, limit); out[0].took > limit {
-				late++
-			} else {
-				prompt += each
+	timeFor := func(speed float64) time.Duration { return time.Duration(p.each / speed * float64(time.Second)) }
+	for now, count := time.Hour, 0; now < time.Hour+span; now += time.Millisecond {
+		out = slices.DeleteFunc(out, func(b *batch) bool {
+			if b.reclaimAt > now {
+				return false
 			}
+			if w.finished(b, now-b.handedAt, limit); b.took == 0 {
+				late++
+			}
+			return true
+		})
+		if p.urgent && now%(100*time.Millisecond) == 0 {
+			b := &batch{handedAt: now, reclaimAt: now + p.away[0], took: p.away[0], simulated: 1e6, tickets: []*Ticket{{state: gone}}, ran: 2 * time.Millisecond}
+			w.handed(b)
+			out = append(out, b)
 		}
-		for !w.isFull() && len(out) < 64 {
-			busyUntil = max(busyUntil, now) + time.Duration(each/perSecond*float64(time.Second))
-			b := &batch{handedAt: now, took: busyUntil - now + base, simulated: each}
+		for ; !w.isFull() && len(out) < 64; count++ {
+			busyUntil = max(busyUntil, now) + timeFor(p.all)
+			b := &batch{handedAt: now, simulated: p.each, tickets: []*Ticket{{state: gone}}, ran: max(busyUntil-now, timeFor(cmp.Or(p.one, p.all)))}
+			if b.took = b.ran + p.away[count%len(p.away)]; b.took > limit || p.stallsEvery != 0 && count%p.stallsEvery == 0 {
+				b.took, b.ran = 0, 0
+			} else if busyUntil <= time.Hour+span {
+				prompt += p.each
+			}
+			if b.reclaimAt = now + cmp.Or(b.took, limit); p.silent {
+				b.ran = 0
+			}
 			w.handed(b)
 			out = append(out, b)
 		}
 	}
-	return prompt, late
+	return prompt / p.all / span.Seconds(), late
 }
 
 func TestTheGasWindowFindsAProvidersPace(t *testing.T) {
-	for _, perSecond := range []float64{300e6, 750e6, 2000e6} {
-		for _, base := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond} {
-			if prompt, late := provide(perSecond, base); prompt < 0.8*10*perSecond || late > 2 {
-				t.Errorf("%.0f gas a second, %s away: %.0f%% of that was checked in time, and %d batches were late", perSecond, base, prompt/perSecond*10, late)
+	for _, silent := range []bool{false, true} {
+		for _, perSecond := range []float64{300e6, 750e6, 2000e6} {
+			for _, base := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond} {
+				p := providers{all: perSecond, away: []time.Duration{base}, each: 12e6, silent: silent}
+				if prompt, late := p.provide(10 * time.Second); prompt < 0.8 || late > 2 {
+					t.Errorf("%+v: %.0f%% of their gas was checked in time, and %d batches were late", p, 100*prompt, late)
+				}
 			}
 		}
+	}
+}
+
+// The first case is bug 1080.
+func TestTheGasWindowTakesOnlyAQueueForOne(t *testing.T) {
+	const ms = time.Millisecond
+	for name, p := range map[string]providers{
+		"lanes in three regions":   {all: 500e6, away: []time.Duration{175 * ms, 335 * ms, 375 * ms}, each: 30e6, urgent: true},
+		"slow calls on many cores": {all: 400e6, one: 200e6, away: []time.Duration{105 * ms, 255 * ms, 255 * ms}, each: 35e6},
+		"checks that hang":         {all: 500e6, away: []time.Duration{175 * ms, 300 * ms, 300 * ms}, each: 30e6, stallsEvery: 16},
+	} {
+		if prompt, late := p.provide(10 * time.Second); prompt < 0.75 {
+			t.Errorf("%s: %.0f%% of the providers' gas was checked in time, and %d batches were late", name, 100*prompt, late)
+		}
+	}
+}
+
+func TestANewLeadersGasWindowOpensToWhatItsFirstChecksShow(t *testing.T) {
+	const took, ran = 340 * time.Millisecond, 10 * time.Millisecond
+	r := newGuardedRig(16)
+	r.queue.market.GasLimit = 0 // No block holds them back.
+	r.flood("stops", 5000, guarded)
+	r.HandOut(r.queue, r.clock)
+	r.pass(took)
+	for _, work := range r.handed {
+		ln := r.queue.lane(work.Lane.Signer)
+		ln.batch.took = took
+		for _, ticket := range ln.batch.tickets {
+			r.enter(ticket, gone)
+		}
+		r.tell(ln, wire.Ready{Batch: work.Batch, Ran: ran})
+		r.HandOut(r.queue, r.clock)
+	}
+	if most := r.queue.gasWindow.most(); most < 1.5*firstGasWindow {
+		t.Errorf("after one round it is %.0f", most)
+	}
+}
+
+func TestAnUrgentBatchTakesNoTurnAtTheEndpoints(t *testing.T) {
+	r := newGuardedRig(8)
+	urgent := guarded
+	urgent.Priority = order.Urgent
+	r.flood("urgent", 1, urgent)
+	if r.HandOut(r.queue, r.clock); len(r.handed) != 1 || r.handed[0].Deal != 0 {
+		t.Errorf("it handed out %+v", r.handed)
 	}
 }
 
@@ -74,6 +154,16 @@ func TestNoGasWindowBindsOwnNodes(t *testing.T) {
 	}
 	if w.isFull() {
 		t.Errorf("once they look distant it is %.0f, and they had taken %.0f", w.most(), w.out)
+	}
+}
+
+func TestAGasWindowBindsOwnNodesThatQueue(t *testing.T) {
+	var w gasWindow
+	for _, ran := range append([]time.Duration{distantBatch / 2}, slices.Repeat([]time.Duration{6 * distantBatch}, 10)...) {
+		w.finished(&batch{took: ran, ran: ran, simulated: 30e6, tickets: []*Ticket{{state: gone}}}, ran, time.Second)
+	}
+	if math.IsInf(w.most(), 1) {
+		t.Error("it has no bound")
 	}
 }
 

@@ -39,6 +39,8 @@ type batch struct {
 	gas float64
 	// simulated is the gas that checking its carriers takes.
 	simulated float64
+	// ran is as in wire.Ready.
+	ran time.Duration
 	// slow means that not all of them are urgent, and suspect that one may be to blame for an earlier batch's lateness.
 	slow, suspect bool
 	// endsInSuspect means that its last order has blocked a lane before.
@@ -317,7 +319,7 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	ln.noteOverlap(b)
 	c.charge(b)
 	c.vanguard.handed(b)
-	if len(b.carriers) > 0 {
+	if len(b.carriers) > 0 && b.slow { // An urgent batch has little gas, and would take the turn of one that has much.
 		c.carrying.dealt++
 	}
 	s.host.Hand(&wire.Work{
@@ -476,6 +478,9 @@ func (s *Scheduler) Ready(ln *Lane, r *wire.Ready, now Clock) {
 	}
 	ln.Health, ln.Detail = r.Health, r.Detail
 	ln.guard, ln.GuardTrouble = r.Guard, r.GuardTrouble
+	if ln.batch != nil && ln.batch.id == r.Batch {
+		ln.batch.ran = r.Ran
+	}
 	s.releaseAside(ln, r.Verdicts, func(b *batch) bool { return b.id == r.Batch })
 	if ln.batch != nil && ln.batch.id != r.Batch {
 		return // It crossed a batch on its way, and another will follow that.
