@@ -11,6 +11,7 @@ import (
 
 // Most of what a carrier saves comes from members that touch the same storage. So an order whose turn has come brings others of its
 // market along, if they fell due with it. Each borrows a later turn of its tag. See journal/carriers.md.
+// So does a plain stop behind a quota, since a batch reads each trigger once. See journal/plain-batches.md.
 
 const (
 	// maxBorrowed is how many turns a tag may owe.
@@ -133,22 +134,31 @@ func (b *book) clearFront() {
 
 // bringFellows offers the batch more of the book of a ticket that it has just taken, up to a carrier's worth.
 func (s *Scheduler) bringFellows(f *filling, t *Ticket) {
-	c, b, seen, full := t.chain, t.fellows(), 0, f.gas+f.carrierGas
+	c, seen, full := t.chain, 0, f.gas+f.carrierGas
+	if !t.guarded() && (t.book == nil || c.orderTime == 0) {
+		return
+	}
+	b := t.fellows()
 	b.clearFront()
 	for _, u := range b.tickets {
-		if seen == fellowsSeen || f.gas > full || !f.takes(t.priority()) {
+		if seen == fellowsSeen || t.guarded() && f.gas > full || !f.takes(t.priority()) {
 			return
 		}
 		if u.state == gone || u.state == inHand {
 			continue
 		}
 		seen++
-		if u.state == ready && u.guarded() && u.due <= t.due+c.profile.BlockTime && u.tag.borrowed < maxBorrowed {
+		if u.state == ready && u.mayJoin(t) && u.due <= t.due+c.profile.BlockTime && u.tag.borrowed < maxBorrowed {
 			f.borrowing = true
 			s.offer(f, u, true)
 			f.borrowing = false
 		}
 	}
+}
+
+// mayJoin reports whether a ready ticket may go ahead of its turn with another. A tag's plain orders keep their order.
+func (t *Ticket) mayJoin(other *Ticket) bool {
+	return t.guarded() == other.guarded() && (t.guarded() || t == t.tag.first)
 }
 
 // repay reports whether a ticket's tag has used its turn already, and then gives that turn up.

@@ -281,7 +281,7 @@ func (s *Scheduler) giveTurn(f *filling, t *Ticket) bool {
 	if t.state == ready || t.state == passedOver {
 		f.left++
 	}
-	if t.state == inHand && t.guarded() && !passing { // Its market's oldest would take the other stops' places.
+	if t.state == inHand && !passing { // Its market's oldest would take the other stops' places.
 		s.bringFellows(f, t)
 	}
 	t.line().took(len(f.items)-held, passing)
