@@ -86,6 +86,9 @@ func (c *counter) Apply(entries []Entry) error {
 	defer c.stall.RUnlock()
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.term != 0 && len(entries) > 1 { // Bug 1020.
+		return fmt.Errorf("a leader was given %d entries, which would be timed together", len(entries))
+	}
 	for _, e := range entries {
 		if e.Index != c.tally.Index+1 || c.term != 0 && e.Term != c.term {
 			return fmt.Errorf("entry %d of term %d follows %d while leading term %d", e.Index, e.Term, c.tally.Index, c.term)

@@ -236,7 +236,7 @@ func (n *Node) applyLoop() (leading bool) {
 		var ok bool
 		n.with(func(c *consensus.Core) { t, ok = c.NextTask() })
 		for ok {
-			if err := t.Run(n.machine); err != nil {
+			if err := n.run(t, leading); err != nil {
 				if t.Restore != nil { // The next start must not take the same files for a copy.
 					err = errors.Join(err, copyDir(n.cfg.catchUpPath(fetchedDir)).remove())
 				}
@@ -251,6 +251,18 @@ func (n *Node) applyLoop() (leading bool) {
 		}
 	}
 	return leading
+}
+
+// run gives a leader's machine one entry at a time, and has each timed by itself. Those of a large cascade are small and slow, and
+// another leader would be no quicker. A follower's machine gains by having many at once.
+func (n *Node) run(t consensus.Task, leading bool) error {
+	for ; leading && len(t.Entries) > 1; t.Entries = t.Entries[1:] {
+		if err := (consensus.Task{Entries: t.Entries[:1]}).Run(n.machine); err != nil {
+			return err
+		}
+		n.with((*consensus.Core).EntryDone)
+	}
+	return t.Run(n.machine)
 }
 
 // choreLoop dials new members, advises followers, and says what a waiting gate waits for.

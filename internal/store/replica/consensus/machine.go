@@ -117,6 +117,9 @@ func (c *Core) Committed(from, maxBytes uint64) ([]Entry, error) {
 	return out, nil
 }
 
+// EntryDone says that the machine has applied one of its task's entries, and so has not stalled.
+func (c *Core) EntryDone() { c.machine.startedAt = c.now }
+
 // TaskDone says that the last task has run without error.
 func (c *Core) TaskDone() {
 	m := &c.machine
