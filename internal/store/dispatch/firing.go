@@ -1,14 +1,12 @@
 package dispatch
 
 import (
-	"slices"
-
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Readings that fire more stops than one operation may are repeated at the end of every entry, until they fire no more. So one entry is
-// replicated while another is applied, and orders are signed in between. See journal/firing.md.
+// Readings that fire more stops than one operation may are repeated until they fire no more. They have entries of their own, so that
+// some are replicated while another is applied, and no order waits for a place in the log. See journal/firing.md.
 
 // keepFiring takes an observation whose readings have left stops unfired.
 func (l *Leader) keepFiring(c *chainState, seen *wire.Observation) {
@@ -17,8 +15,15 @@ func (l *Leader) keepFiring(c *chainState, seen *wire.Observation) {
 	}
 }
 
-func (l *Leader) isFiring() bool {
-	return slices.ContainsFunc(l.chains, func(c *chainState) bool { return c.firing != nil })
+// sendFirings keeps such entries under way.
+func (l *Leader) sendFirings() {
+	for p := &l.proposals; p.firings < min(l.ledger.FiringsAhead(), maxFiringsInFlight); p.firings++ {
+		sent := entry{sentAt: l.now.Monotonic, fires: true}
+		if sent.take(new(l.firings()), l.cfg.Limits.Bytes); len(sent.proposals) == 0 {
+			return
+		}
+		l.send(sent)
+	}
 }
 
 // firings returns an entry's operations for them.

@@ -42,7 +42,7 @@ func (l *Leader) mayLinger(op *ledger.Op) bool {
 // lingerUntil returns until when the next entry waits for more submissions, or zero.
 func (l *Leader) lingerUntil() time.Duration {
 	p := &l.proposals
-	othersWait := p.hurried || len(p.paced) > 0 || len(l.early.waiting) > 0 || l.isFiring()
+	othersWait := p.hurried || len(p.paced) > 0 || len(l.early.waiting) > 0
 	if !p.crowded || othersWait || l.ledgerHasWork() {
 		return 0
 	}

@@ -10,11 +10,14 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// MaxProposalsInFlight is reached only by full entries. Otherwise there are at most usualInFlight, so
+// fullInFlight is reached only by full entries. Otherwise there are at most usualInFlight, so
 // that one is replicated while the other is applied, and whatever arrives meanwhile forms the next.
 const (
-	MaxProposalsInFlight = 4
-	usualInFlight        = 2
+	fullInFlight, usualInFlight = 4, 2
+	// A large firing's entries count toward neither.
+	maxFiringsInFlight = 3
+	// MaxProposalsInFlight bounds them all.
+	MaxProposalsInFlight = fullInFlight + maxFiringsInFlight
 )
 
 const (
@@ -47,6 +50,8 @@ type proposals struct {
 	// paced are the blocks and parts of observations that have several. They are not in pendingBytes.
 	paced    []proposal
 	inFlight []entry
+	// firings counts those of them that only fire.
+	firings int
 	// claims are of the orders in requests and in flight.
 	claims ledger.Claims
 	// nextAt is when the next entry may be proposed, and took how long the last took to be applied.
@@ -59,6 +64,7 @@ type entry struct {
 	proposals []proposal
 	size      int
 	sentAt    time.Duration
+	fires     bool
 }
 
 type proposal struct {
@@ -121,13 +127,14 @@ func (l *Leader) tooBusyFor(r *wire.Request) bool {
 
 // sendProposal proposes what it can, and returns when it could next.
 func (l *Leader) sendProposal() time.Duration {
+	defer l.sendFirings()
 	p := &l.proposals
-	for p.pendingBytes >= l.requestBytes() && len(p.inFlight) < MaxProposalsInFlight {
+	for p.pendingBytes >= l.requestBytes() && len(p.inFlight)-p.firings < fullInFlight {
 		l.sendCommand()
 	}
 	// An entry in flight may do what is due.
-	idle := p.pendingBytes == 0 && len(p.paced) == 0 && !l.isFiring()
-	if len(p.inFlight) >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledgerHasWork()) {
+	idle := p.pendingBytes == 0 && len(p.paced) == 0
+	if len(p.inFlight)-p.firings >= usualInFlight || idle && (len(p.inFlight) > 0 || !l.ledgerHasWork()) {
 		return never
 	}
 	if until := max(p.nextAt, l.lingerUntil()); l.now.Monotonic < until {
@@ -148,16 +155,20 @@ func (l *Leader) sendCommand() {
 	size := sent.take(&p.urgent, l.cfg.Limits.Bytes) + sent.take(&p.requests, l.requestBytes())
 	p.noteEntry(waiting, len(p.urgent)+len(p.requests), sent.sentAt)
 	sent.take(&p.paced, pacedBytes+size/pacedShare)
-	sent.take(new(l.firings()), l.cfg.Limits.Bytes)
 	p.standing = p.standing && len(p.requests) > 0
+	p.pendingBytes -= size
+	p.nextAt = sent.sentAt + p.pacer.After(sent.sentAt, proposalInterval)
+	l.send(sent)
+}
+
+func (l *Leader) send(sent entry) {
 	command := &ledger.Command{Time: l.now.Wall, Margin: l.timerMargin(), Ops: make([]ledger.Op, len(sent.proposals))}
 	for i, next := range sent.proposals {
 		if write := next.op.Journal; write == nil || !l.refuseLate(l.lanes[write.Lane], write) {
 			command.Ops[i] = next.op
 		}
 	}
-	p.inFlight, p.pendingBytes = append(p.inFlight, sent), p.pendingBytes-size
-	p.nextAt = sent.sentAt + p.pacer.After(sent.sentAt, proposalInterval)
+	l.proposals.inFlight = append(l.proposals.inFlight, sent)
 	l.host.Propose(command)
 }
 
@@ -185,6 +196,9 @@ func takeBytes[T any](list []T, limit int, size func(T) int) []T {
 func (p *proposals) finish(now time.Duration) []proposal {
 	oldest := p.inFlight[0]
 	p.inFlight[0], p.inFlight, p.took = entry{}, p.inFlight[1:], now-oldest.sentAt
+	if oldest.fires {
+		p.firings--
+	}
 	for i := range oldest.proposals {
 		p.claims.Release(oldest.proposals[i].op.Submit)
 	}

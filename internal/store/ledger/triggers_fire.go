@@ -19,6 +19,8 @@ const (
 	// firingsPerOp bounds a command's time, far below that for which a leader resigns. A leader proposes the readings again for the rest.
 	// Before version 8 the bound is firingsPerBlock.
 	firingsPerOp, firingsPerBlock = 6000, 25_000
+	// From shortFiringsFrom it is firingsPerShortOp, and a leader has several operations under way.
+	firingsPerShortOp, shortFiringsFrom = 2000, 9
 	// restAfterCheck is how long a failed check holds for its block's number. A reorg may put
 	// another block there, and on a chain without empty blocks no later one need come.
 	restAfterCheck = 5 * time.Second
@@ -64,13 +66,25 @@ func passed(orders *btree.BTreeG[threshold], reading *wire.Reading) iter.Seq[ord
 	}
 }
 
+// firingsAt returns the bound of an operation, from version 8.
+func firingsAt(version uint8) int {
+	if version >= shortFiringsFrom {
+		return firingsPerShortOp
+	}
+	return firingsPerOp
+}
+
+// FiringsAhead returns how many operations that fire a leader should have under way. Whatever else it proposes waits for them all.
+func (l *Ledger) FiringsAhead() int { return firingsPerOp / firingsAt(l.Version()) }
+
 // fire queues the orders whose triggers are true at a block, for checks at another or later. From version 8 the urgent ones come first.
 // It reports whether it may have left some.
 func (l *Ledger) fire(c *chain, readings []wire.Reading, at, block uint64) (overflowed bool) {
 	c.triggers.arm(block)
 	left := firingsPerBlock
 	if l.version >= BlocksFrom {
-		left = firingsPerOp - l.fireAmong(func(w *watch) *btree.BTreeG[threshold] { return w.urgent }, firingsPerOp, c, readings, at, block)
+		left = firingsAt(l.version)
+		left -= l.fireAmong(func(w *watch) *btree.BTreeG[threshold] { return w.urgent }, left, c, readings, at, block)
 	}
 	return l.fireAmong(func(w *watch) *btree.BTreeG[threshold] { return w.orders }, left, c, readings, at, block) == left
 }

@@ -12,8 +12,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-const firingsPerOp = 6000
-
 // restStops submits stops that a reading of zero fires. The index has them in the order of their IDs, in three comparisons.
 func (r *rig) restStops(count int) {
 	var batch []ledger.Submission
@@ -39,8 +37,13 @@ func (r *rig) fireStops() (fired []order.ID, steps []int) {
 
 // Which stops an entry fires, and in what order, is a part of the log's format.
 func TestAnOperationFiresTheFirstArmedStopsOfTheIndex(t *testing.T) {
-	const count = 15_000
-	r := newRig(t, ledger.Format, false)
+	for version, firingsPerOp := range map[uint8]int{8: 6000, 9: 2000} {
+		firesTheFirst(t, newRig(t, version, false), firingsPerOp)
+	}
+}
+
+func firesTheFirst(t *testing.T, r *rig, firingsPerOp int) {
+	count := firingsPerOp * 5 / 2
 	r.restStops(count)
 	first, _ := r.fireStops()
 	var rulings []ledger.Ruling
@@ -66,6 +69,7 @@ func TestAnOperationFiresTheFirstArmedStopsOfTheIndex(t *testing.T) {
 
 // The leader queues them on another thread meanwhile.
 func TestALargeFiringIsShownInSteps(t *testing.T) {
+	const firingsPerOp = 2000
 	r := newRig(t, ledger.Format, false)
 	r.restStops(firingsPerOp)
 	_, steps := r.fireStops()

@@ -126,17 +126,18 @@ func (l *line) leave(t *Ticket) {
 // push makes a ticket ready. One that comes back gets its turn back.
 func (l *line) push(t *Ticket) {
 	g := t.tag
-	l.unlistStop(g)
 	if idle := g.ready == 0; idle || t.turn.before(g.turn) {
-		if !idle {
+		if l.unlistStop(g); !idle {
 			l.turns.Delete(g.place())
 		}
 		g.turn = t.turn
 		l.turns.Load(g.place())
 	}
 	l.ready++
-	g.add(t)
-	l.listStop(g)
+	if g.add(t); g.first == t || !g.listed { // Most of a cascade's stops change neither their tag's turn nor its first.
+		l.unlistStop(g)
+		l.listStop(g)
+	}
 	if g.ready == 2 {
 		l.several++
 	}
