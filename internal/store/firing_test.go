@@ -2,6 +2,7 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -62,6 +63,26 @@ func TestOtherReadingsOfItsBlockDoNotEndAFiring(t *testing.T) {
 		}
 		if len(w.proposed) != 0 {
 			t.Errorf("%s: entries go on after the last stop", route)
+		}
+	}
+}
+
+func TestACheckpointWaitsForAFiringWithinBounds(t *testing.T) {
+	for name, c := range map[string]struct{ firedPerPoll, unsavedPerPoll, dueAtPoll int }{
+		"nothing fires":   {0, 10_000, 20},
+		"a few fire":      {1000, 10_000, 20},
+		"a book fires":    {10_000, 10_000, 40},
+		"it fires faster": {50_000, 50_000, 12},
+		"it has all come": {0, 50_000, 6},
+	} {
+		last, poll := lastSave{resting: 3e6}, 0
+		for due := false; !due; {
+			poll++
+			now, unsaved := last.at.Add(time.Duration(poll)*saverPoll), poll*c.unsavedPerPoll
+			due = !last.awaitsFiring(now, unsaved, uint64(3e6-poll*c.firedPerPoll)) && last.isDue(now, unsaved, 0)
+		}
+		if poll != c.dueAtPoll {
+			t.Errorf("%s: the checkpoint comes at poll %d", name, poll)
 		}
 	}
 }

@@ -27,6 +27,9 @@ const (
 	// memory only with its checkpoint, and those end many times as fast as they came.
 	drainStep = 10_000
 	saverPoll = 250 * time.Millisecond
+	// While firingStep fewer orders rest at each poll, savePeriod and maxUnsaved are firingSlack times as much. Saving a stop and
+	// compacting it take more CPU than firing it, and can wait. See journal/firing.md.
+	firingStep, firingSlack = 2000, 2
 	// A checkpoint of largeCheckpoint bytes is made durable even for a range read. Through the memtable it would be one buffer, and
 	// copying that as it grows cannot be interrupted, so a collection would stop the whole store meanwhile.
 	largeCheckpoint = 16 << 20
@@ -125,6 +128,15 @@ func (s *store) keepSaving(ctx context.Context) error {
 type lastSave struct {
 	at      time.Time
 	backlog uint64
+	// resting is how many orders were waiting at the last poll.
+	resting uint64
+}
+
+// awaitsFiring reports whether a large move is firing its stops, and a checkpoint may yet wait for that.
+func (l *lastSave) awaitsFiring(now time.Time, unsaved int, resting uint64) bool {
+	firing := l.resting >= resting+firingStep
+	l.resting = resting
+	return firing && now.Sub(l.at) < firingSlack*savePeriod && unsaved < firingSlack*maxUnsaved
 }
 
 func (l *lastSave) isDue(now time.Time, unsaved int, included uint64) bool {
@@ -132,15 +144,15 @@ func (l *lastSave) isDue(now time.Time, unsaved int, included uint64) bool {
 	if now.Sub(l.at) < savePeriod && unsaved < maxUnsaved && (l.backlog <= ledger.LongBacklog || l.backlog-included < drainStep) {
 		return false
 	}
-	*l = lastSave{now, included}
+	l.at, l.backlog = now, included
 	return true
 }
 
 func (s *store) saveIfDue(last *lastSave) error {
 	s.mu.Lock()
-	unsaved, included := s.ledger.Unsaved(), s.ledger.Counts()[order.Included]
+	unsaved, counts := s.ledger.Unsaved(), s.ledger.Counts()
 	s.mu.Unlock()
-	if !last.isDue(time.Now(), unsaved, included) {
+	if now := time.Now(); last.awaitsFiring(now, unsaved, counts[order.Waiting]) || !last.isDue(now, unsaved, counts[order.Included]) {
 		return nil
 	}
 	return s.saveDurably()
