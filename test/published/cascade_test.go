@@ -27,6 +27,7 @@ import (
 
 var (
 	orders     = flag.Int("orders", 4000, "the size of each cascade")
+	bookSize   = flag.Int("book", 0, "the sound loans whose orders rest beside a cascade on Aave")
 	blockTime  = flag.Duration("block-time", 2*time.Second, "the time between blocks")
 	blockGas   = flag.Uint64("block-gas", 30_000_000, "each block's gas limit")
 	seed       = flag.Uint64("seed", uint64(rand.Uint32()), "decides the orders' sizes and markets")
@@ -66,7 +67,7 @@ func onEachNode(b *testing.B, run func(b *testing.B, kind string, start func(*te
 	if *resultFile == "" {
 		b.Skip("test/published/run installs the contracts, and starts this")
 	}
-	maps.Copy(result, map[string]any{"seed": *seed, "orders": *orders, "block_gas": *blockGas, "block_time": blockTime.String(), "declared": *declared})
+	maps.Copy(result, map[string]any{"seed": *seed, "orders": *orders, "book": *bookSize, "block_gas": *blockGas, "block_time": blockTime.String(), "declared": *declared})
 	b.Run("anvil", func(b *testing.B) { run(b, "anvil", startAnvil) })
 	b.Run("geth", func(b *testing.B) { run(b, "geth", startGeth) })
 	must.Do(b, os.WriteFile(*resultFile, append(must.Get(json.Marshal(result)), '\n'), 0o600))
@@ -93,7 +94,7 @@ func cascade(n *node, deploy func(*node) venue, guarded bool) cost {
 
 	v.crash()
 	crashedIn := n.head() + 1
-	n.mineUntil("every order has ended", func() bool { return allEnded(ctx, api) })
+	n.mineUntil("every order has ended", func() bool { return unended(ctx, api) == len(v.book) })
 	paid, trades := n.tally(v, crashedIn, guarded)
 	for trader := range v.orders {
 		o := must.Get(api.Order(ctx, keyOf(trader)))
@@ -112,16 +113,22 @@ var generousFee = units(15, 17)
 // rest submits a venue's orders, and returns once the cluster is ready for them to fire.
 func (n *node) rest(ctx context.Context, api *client.Client, v venue) {
 	var requests []client.Request
-	for trader, request := range v.orders {
-		request.Key, request.ChainID = keyOf(trader), n.chainID()
+	all, chainID := map[common.Address]client.Request{}, n.chainID()
+	maps.Copy(all, v.orders)
+	maps.Copy(all, v.book)
+	for trader, request := range all {
+		request.Key, request.ChainID = keyOf(trader), chainID
 		if len(requests)%cappedEvery == 0 {
 			request.MaxFee = client.Big(generousFee)
 		}
 		requests = append(requests, request)
 	}
 	must.Get(api.SubmitBatch(ctx, requests))
-	const restingBlocks = 2
+	const restingBlocks, bookRound = 2, 15 * time.Second
 	calmUntil := n.head() + restingBlocks
+	if len(v.book) > 0 { // The cluster has then read all of it.
+		calmUntil += uint64(bookRound / *blockTime)
+	}
 	n.mineUntil("every lane is healthy", func() bool {
 		return n.head() >= calmUntil && !slices.ContainsFunc(must.Get(api.Lanes(ctx)), func(l client.Lane) bool { return l.Health != client.Healthy })
 	})
@@ -173,13 +180,13 @@ func startCluster(ctx context.Context, n *node, v venue, r route) *client.Client
 	}
 	n.settle()
 	must.Get(api.SubmitBatch(ctx, approvals))
-	n.mineUntil("the keys have approved the venue", func() bool { return allEnded(ctx, api) })
+	n.mineUntil("the keys have approved the venue", func() bool { return unended(ctx, api) == 0 })
 	return api
 }
 
-func allEnded(ctx context.Context, api *client.Client) bool {
+func unended(ctx context.Context, api *client.Client) int {
 	counts := must.Get(api.Status(ctx)).Counts
-	return counts.Waiting+counts.Queued+counts.Sent+counts.Included == 0
+	return int(counts.Waiting + counts.Queued + counts.Sent + counts.Included)
 }
 
 func (n *node) deployGuard(keepers ...common.Address) common.Address {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/client"
 	"github.com/kestrel-perps/kestrel/internal/lab/bench"
+	"github.com/kestrel-perps/kestrel/internal/lab/devnet/devnettest"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
@@ -82,7 +83,7 @@ func guardedCascade(n *node, v venue) (s standing) {
 		if madeAt[head] = time.Now(); head == movedIn {
 			w.providers.take()
 		}
-		return head > movedIn && (allEnded(ctx, w.api) || time.Since(madeAt[movedIn]) > landingLimit)
+		return head > movedIn && (unended(ctx, w.api) <= len(v.book) || time.Since(madeAt[movedIn]) > landingLimit)
 	})
 	used := w.providers.take()
 	s.CallsPerOrder, s.Refused = math.Round(100*float64(used.calls-used.refused)/float64(len(v.orders)))/100, used.refused
@@ -94,6 +95,9 @@ func guardedCascade(n *node, v venue) (s standing) {
 		if len(made) > 1 || shown && !slices.Equal(made, []common.Hash{o.TxHash}) || o.State == client.Failed && len(made) > 0 {
 			n.b.Fatalf("%s is %s in %s (%+v), and traded in %v", o.Key, o.State, o.TxHash, o.Failure, made)
 		}
+	}
+	if waiting := devnettest.FullStatus(ctx, n.b, w.api).Counts.Waiting; waiting < uint64(len(v.book)) || len(trades) > len(v.orders) {
+		n.b.Fatalf("%d of the book's %d orders still rest, and %d loans have traded", waiting, len(v.book), len(trades))
 	}
 	var waits []time.Duration
 	var gas uint64

@@ -38,6 +38,8 @@ type node struct {
 	b    *testing.B
 	url  string
 	mine func()
+	// setBlockGas changes the gas of the blocks to come. Only anvil does.
+	setBlockGas func(gas uint64)
 	// admin is rich, and deploys and runs every venue.
 	admin   *account
 	unmined []*types.Transaction
@@ -59,7 +61,7 @@ func newAccount() *account {
 func startGeth(b *testing.B) *node {
 	admin := newAccount()
 	geth := gethtest.Start(b, gethtest.Options{Funded: []common.Address{admin.address}, GasLimit: *blockGas})
-	return &node{Client: geth.Client, b: b, url: geth.URL, mine: func() { geth.Mine() }, admin: admin}
+	return &node{Client: geth.Client, b: b, url: geth.URL, mine: func() { geth.Mine() }, setBlockGas: func(uint64) {}, admin: admin}
 }
 
 func startAnvil(b *testing.B) *node {
@@ -82,6 +84,7 @@ func startAnvil(b *testing.B) *node {
 		}
 	}
 	n.mine = func() { call("evm_mine") }
+	n.setBlockGas = func(gas uint64) { call("evm_setBlockGasLimit", gas) }
 	call("anvil_setBalance", n.admin.address, (*hexutil.Big)(units(1000, 18)))
 	return n
 }

@@ -16,6 +16,8 @@ import (
 // venue is a deployed protocol, with an order for each of its traders. Its tokens and price feeds are Aave's mocks.
 type venue struct {
 	orders map[common.Address]client.Request
+	// book has further orders, which rest through the crash.
+	book map[common.Address]client.Request
 	// An order's sender pays with a token, which spender takes.
 	token   contract
 	spender common.Address
@@ -41,10 +43,18 @@ func (n *node) newToken(spender common.Address) contract {
 
 func (c contract) mint(to common.Address) { c.send(c.node.admin, "mint", to, plenty) }
 
-// deployAave has each trader borrow cash against a coin, which then falls until the loans can be liquidated.
+// deployAave has each trader borrow cash against a coin, which then falls until the loans can be liquidated. Those of -book stay sound.
 func deployAave(n *node) venue {
-	l := lend(n, riskyDebts())
-	l.crash = l.prepareFall(0, fallenPrice).send
+	if *bookSize > 0 { // Anvil hashes its whole state for each block, so a book is opened in few.
+		n.setBlockGas(setupBlockGas)
+		defer n.setBlockGas(*blockGas)
+	}
+	l := lend(n, slices.Concat(riskyDebts(), drawDebts(*bookSize, 9100, 14_600)))
+	l.crash, l.book = l.prepareFall(0, fallenPrice).send, map[common.Address]client.Request{}
+	for _, trader := range l.loans[*orders:] {
+		l.book[trader] = l.orders[trader]
+		delete(l.orders, trader)
+	}
 	return l.venue
 }
 
@@ -62,6 +72,7 @@ func drawDebts(count int, least, most int64) (debts []int64) {
 
 const (
 	calmPrice, fallenPrice = 2000, 1780
+	setupBlockGas          = 500_000_000
 	// A loan can be liquidated once its debt is over this many ten-thousandths of its coins' worth.
 	coinsPerLoan, liquidationThreshold = 10, 8250
 )
