@@ -240,10 +240,24 @@ func (c *CarrierCheck) size(p *Passage, place int, answers []chain.Answer) {
 // CrossCheckAlone is CrossCheck for a guarded order. It rides alone, so that no other member can be the cause. Its call comes
 // from the guard whichever keeper signs, so no other address is tried.
 func (p *Plan) CrossCheckAlone(terms *Carriage, signer common.Address, r *Rider) CrossCheck {
+	first := len(p.Queries)
 	alone := []Check{p.member(r.Spec, nil, seat{p.simulate(terms, signer, []*Rider{r}, true), 0})}
 	alone[0].view = p.runView(terms, signer, r)
 	p.readEnforced(terms, signer, []*Rider{r}, alone)
+	if r.Blocked && !terms.hasReservoir() {
+		p.joinEarlier(first)
+	}
 	return CrossCheck{check: alone[0], moved: p.moved(r.Spec, signer), estimate: -1}
+}
+
+// joinEarlier lets the runs from a place on share a call with those before them, since a book of blocked stops has many checked in each second.
+// One with a value goes apart, as in join.
+func (p *Plan) joinEarlier(from int) {
+	mayShare := func(q *chain.Query) bool { return q.Carrier && q.Call.Value.IsZero() }
+	for i := from; i < len(p.Queries); i++ {
+		q := &p.Queries[i]
+		q.Joins, q.Likely = i > 0 && mayShare(q) && mayShare(&p.Queries[i-1]), q.Likely+dearestByte*uint64(len(q.Call.Data))
+	}
 }
 
 // Unboarded is the result for an order that Board has refused. No outage is the cause.

@@ -107,16 +107,21 @@ func (n fedNode) Read(ctx context.Context, at order.BlockRef, queries []chain.Qu
 	return merge(n.running.Read(ctx, at, whole))
 }
 
+func (n fedNode) termsFor(head *chain.Head, spec *order.Spec) *check.Carriage {
+	terms := &check.Carriage{Gas: check.Gas{Head: head, Most: n.rules.MaxGas}, Cap: n.rules.MaxGas, Signable: n.rules.MaxGas, Bytes: 1 << 16, Update: n.rules.UpdateWith}
+	terms.Manifest = order.Manifest{Guard: siftedGuard, Reserve: contracts.ReserveFor(params.SstoreSetGas + params.ColdSloadCostEIP2929), Until: head.Time + 60, ViewGas: 100_000, EnforcedGas: 100_000}
+	for _, feed := range spec.UpdatedFeeds() {
+		terms.Manifest.Supplies = append(terms.Manifest.Supplies, order.Supply{Feed: feed, Data: n.fetched[feed].Data, Update: n.rules.UpdateWith(feed, terms.Generous())})
+	}
+	return terms
+}
+
 // check is the one that a lane makes of a stop alone.
 func (n fedNode) check(t *testing.T, head *chain.Head, spec *order.Spec) check.Result {
 	plan := check.Plan{Update: n.rules.Update}
 	var checked check.CrossCheck
 	if spec.Guarded {
-		terms := &check.Carriage{Gas: check.Gas{Head: head, Most: n.rules.MaxGas}, Cap: n.rules.MaxGas, Signable: n.rules.MaxGas, Bytes: 1 << 16, Update: n.rules.UpdateWith}
-		terms.Manifest = order.Manifest{Guard: siftedGuard, Reserve: contracts.ReserveFor(params.SstoreSetGas + params.ColdSloadCostEIP2929), Until: head.Time + 60, ViewGas: 100_000, EnforcedGas: 100_000}
-		for _, feed := range spec.UpdatedFeeds() {
-			terms.Manifest.Supplies = append(terms.Manifest.Supplies, order.Supply{Feed: feed, Data: n.fetched[feed].Data, Update: n.rules.UpdateWith(feed, terms.Generous())})
-		}
+		terms := n.termsFor(head, spec)
 		checked = plan.CrossCheckAlone(terms, testSigner, must.Get(terms.Board(&wire.Item{Order: 1, Spec: spec})))
 	} else {
 		checked = plan.CrossCheck(spec, testSigner, nil)
@@ -176,5 +181,32 @@ func TestASiftPassesWheneverItsCheckDoes(t *testing.T) {
 	}
 	if passes < len(found)/10 {
 		t.Errorf("only %d pass", passes)
+	}
+}
+
+func TestBlockedStopsShareTheCallsOfTheirChecks(t *testing.T) {
+	t.Parallel()
+	n, maker := startFedNode(t), stopMaker{rand.New(rand.NewPCG(3, 4))}
+	head := n.headAt(t, 1)
+	for _, withValues := range []bool{false, true} {
+		plan, specs, checks := check.Plan{Update: n.rules.Update}, []*order.Spec(nil), []check.CrossCheck(nil)
+		for len(specs) < 64 {
+			spec := maker.stop()
+			if !spec.Guarded || !withValues && (!spec.Call.Value.IsZero() || len(spec.UpdatedFeeds()) > 0) {
+				continue
+			}
+			terms := n.termsFor(&head, spec)
+			specs, checks = append(specs, spec), append(checks, plan.CrossCheckAlone(terms, testSigner, must.Get(terms.Board(&wire.Item{Order: 1, Spec: spec, Blocked: true}))))
+		}
+		whole, merge := chain.Complete(plan.Queries, n.fetched)
+		if end := batchEnd(whole, 0, 1); !withValues && end != len(whole) {
+			t.Errorf("only %d of %d runs may share a call", end, len(whole))
+		}
+		answers := merge(n.running.Confirm(t.Context(), head.BlockRef, whole))
+		for i, spec := range specs {
+			if got, want := checks[i].Result(answers), n.check(t, &head, spec); got.Passed != want.Passed || got.Failure != want.Failure {
+				t.Errorf("stop %d gives %+v, and by itself %+v", i, got, want)
+			}
+		}
 	}
 }
