@@ -41,7 +41,12 @@ func countAnswers(p panel, quorum int, q *chain.Query, votes []vote[*chain.Answe
 	if q.Kind == chain.Simulate && slices.ContainsFunc(limited, func(v vote[*chain.Answer]) bool { return !v.by.wrong() }) {
 		needed = 1
 	}
-	winner, outcome := count(able, needed, Queries, full, func(a, b *chain.Answer) relation { return compareAnswers(q, a, b) }, now)
+	compare := func(a, b *chain.Answer) relation { return compareAnswers(q, a, b) }
+	winner, outcome := count(able, needed, Queries, full, compare, now)
+	if outcome == unbacked && q.Turn != 0 { // Nothing rests on a read in turn until another endpoint repeats it.
+		lone, _, _ := leading(full, compare)
+		winner, outcome = lone.value, tentative
+	}
 	if outcome == unanswered {
 		winner, outcome = count(p, quorum, Queries, limited, func(_, _ *chain.Answer) relation { return same }, now)
 	}
