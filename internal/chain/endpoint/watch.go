@@ -20,6 +20,8 @@ const (
 	maxMissedHeads = 3
 	// examGap is the least time between tests of an endpoint. A rate limit makes it late, and tests would add to the cause.
 	examGap, strainedExamGap = 250 * time.Millisecond, 2 * time.Second
+	// disputeExamGap is that for one whose answers have only differed from another's. Its tests seldom show why, and take four calls each.
+	disputeExamGap = time.Second
 	// Polls and tests wait for their budget, but no longer than these.
 	rationedPollGap, rationedExamGap = time.Second, 4 * time.Second
 	// minDenial outlasts a load balancer whose nodes are a little behind the one that announces heads.
@@ -305,17 +307,28 @@ type Findings struct {
 
 // suspect reports whether anything speaks against an endpoint.
 func (s *Set) suspect(e *Endpoint, now time.Time) bool {
+	return e.wrong() || e.disputing(now) || s.ailing(e, now)
+}
+
+// ailing reports whether anything does but what it has answered.
+func (s *Set) ailing(e *Endpoint, now time.Time) bool {
 	q := &e.records[Queries]
 	leadsFar := s.unproved(e, s.blocksIn(time.Second)) || s.unproved(e, unprovedLead/4)
-	return e.wrong() || e.disputing(now) || q.late || q.owing || leadsFar || len(e.disowned) > 0 || !e.deniedSince.IsZero() ||
+	return q.late || q.owing || leadsFar || len(e.disowned) > 0 || !e.deniedSince.IsZero() ||
 		e.receiptsDue(now) || s.quorum() > 1 && e.alwaysTooSlow(s.checkLimit)
 }
 
 // NextExam returns when e should next be tested, and false while there is no reason to.
 func (s *Set) NextExam(e *Endpoint) (time.Time, bool) {
 	gap := examGap
-	if e.examined.Sub(e.Budget.refused) < strainLasts {
+	switch {
+	case e.examined.Sub(e.Budget.refused) < strainLasts:
 		gap = strainedExamGap
+	case s.ailing(e, e.examined):
+	case e.disputing(e.examined):
+		gap = disputeExamGap
+	case e.wrong():
+		gap = min(max(e.probationEnd.Sub(e.examined), examGap), disputeExamGap)
 	}
 	affordable := earlier(e.Budget.ClearAt(quota.Heads), e.examined.Add(rationedExamGap))
 	return later(e.examined.Add(gap), later(affordable, e.Budget.restUntil)), e.exam == examWanted && e.reachable
