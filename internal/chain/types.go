@@ -236,6 +236,8 @@ type Answer struct {
 	Limit Limit
 	// Rationed means that it is Unknown for want of an endpoint's budget, which says nothing of the query.
 	Rationed bool
+	// Disputed means that it is Unknown because endpoints have given different answers.
+	Disputed bool
 	// FromSource means that a source gave this answer, or failed to, or gave bytes that a trigger's update call refuses.
 	FromSource bool
 	// UpdateFailed means that a view counts as Reverted because an update before it did not succeed.

@@ -28,3 +28,14 @@ func TestAReadInTurnHasOneEndpointsWordDuringADispute(t *testing.T) {
 		t.Errorf("a read that may fire a trigger gives %+v on one word", a)
 	}
 }
+
+func TestOnlyAnswersThatDifferAreDisputed(t *testing.T) {
+	r := disputing(t)
+	if a, _ := r.read(Watch, probe); !a.Disputed {
+		t.Errorf("two that differ give %+v", a)
+	}
+	r.nodes[1].hangs = true
+	if a, _ := r.read(Watch, probe); a.Disputed {
+		t.Errorf("one alone gives %+v", a)
+	}
+}

@@ -259,7 +259,7 @@ func (p *Part) answer(i int, owed bool, now time.Time) chain.Answer {
 			return chain.Answer{Status: chain.Answered, Number: tip}
 		}
 	case outcome == disputed, outcome == unbacked, outcome == tentative && p.Strict:
-		return chain.Answer{Detail: NotAgreed}
+		return chain.Answer{Detail: NotAgreed, Disputed: outcome == disputed}
 	case outcome == tentative && p.need > needOne && p.reading.decides(i) && !p.mayStandAlone(&a, kind, owed):
 		return chain.Answer{Detail: NotAgreed, Runs: a.Runs} // They can still warn against a gas limit.
 	case kind == chain.Estimate && a.Status == chain.Reverted && !p.Strict:

@@ -231,8 +231,11 @@ func (p *probes) heardOf(one *probe, at time.Duration) {
 	p.oldest.Set(one)
 }
 
-// takeAnswer notes a probe's value at a block, or its lack of one.
-func (p *probes) takeAnswer(one *probe, answer *chain.Answer, block uint64) {
+// takeAnswer notes a probe's value at a block, or its lack of one. Its read began at askedAt.
+func (p *probes) takeAnswer(one *probe, answer *chain.Answer, block uint64, askedAt time.Duration) {
+	if !answer.Disputed {
+		p.heardOf(one, askedAt)
+	}
 	value, lack := one.valueOf(answer)
 	p.shown.Lock()
 	defer p.shown.Unlock()

@@ -206,8 +206,7 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 func (p *probes) takeNear(one *probe, answer *chain.Answer, seen *wire.Observation) {
 	one.answered(len(p.byDigest))
 	p.lastNear.read++
-	p.heardOf(one, p.now)
-	p.takeAnswer(one, answer, seen.At.Number)
+	p.takeAnswer(one, answer, seen.At.Number, p.now)
 	one.report(seen)
 	one.keep(answer, seen.At, false, p.now)
 	p.prompt = append(p.prompt, one)
@@ -258,9 +257,9 @@ func (p *probes) takeGroups(seen *wire.Observation) (groups [][]*probe) {
 }
 
 // unanswered reports whether a probe may be slow. One whose source has failed was not even sent, and one
-// that no endpoint can give a value was answered in time. In a quarantine those would never leave, and would hold up the rest.
+// that no endpoint can give a value, or that they differ on, was answered in time. In a quarantine those would never leave, and would hold up the rest.
 func unanswered(answer *chain.Answer) bool {
-	return answer.Status == chain.Unknown && !answer.FromSource && answer.Limit == 0
+	return answer.Status == chain.Unknown && !answer.FromSource && answer.Limit == 0 && !answer.Disputed
 }
 
 // noteBudget reports whether a probe went unanswered in the lens for want of budget. It is not set aside for that, since

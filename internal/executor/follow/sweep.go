@@ -194,8 +194,7 @@ func (p *probes) takeSwept(one *probe, answer *chain.Answer, read *part, seen *w
 		return
 	}
 	one.turn++
-	p.heardOf(one, read.began)
-	p.takeAnswer(one, answer, read.at.Number)
+	p.takeAnswer(one, answer, read.at.Number, read.began)
 	lack := one.lack
 	if lack != nil {
 		p.valueless.Set(one)
