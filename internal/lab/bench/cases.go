@@ -22,7 +22,7 @@ func p99(limit float64) goal { return atMost("ready_p99_ms", limit) }
 
 func one(s scenario) []scenario { return []scenario{s} }
 
-var cases = slices.Concat(roomyCases, tailCases, promptCases, historyCases, fullCases(), realCases())
+var cases = slices.Concat(roomyCases, tailCases, promptCases, lapseCases, historyCases, fullCases(), realCases())
 
 var roomyCases = []benchCase{
 	{name: "T1", title: "Steady load", scenarios: one(scenario{goals: []goal{p99(25), atMost("rpc_calls_per_order", 7), keptPace}})},

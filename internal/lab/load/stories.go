@@ -38,7 +38,7 @@ var stories = map[Kind]func(*story, context.Context){
 	Conflicting: (*story).conflict, Expiring: (*story).expire, Delayed: (*story).delay, Sliced: (*story).slice,
 	Rivals: (*story).compete, Trapped: (*story).trap, Marginal: (*story).gamble, Triggered: (*story).rest,
 	Bracket: (*story).bracket, Trailing: (*story).trail, Urgent: (*story).liquidate, Stop: (*story).stop, Slice: (*story).schedule,
-	Chained: (*story).chain, Rearming: (*story).rearm, Entry: (*story).enter,
+	Chained: (*story).chain, Rearming: (*story).rearm, Entry: (*story).enter, Lapsing: (*story).lapse,
 }
 
 func (g *Generator) play(ctx context.Context, meant time.Time, t *ticket) {
