@@ -264,7 +264,7 @@ func (l *Lane) settleLapse(s *openSlot) {
 	if s.lapse == nil || l.view.Cursor < s.lapsedAt {
 		return
 	}
-	if !l.behind(s) {
+	if !l.awaitsTag(s, s.lapse) {
 		s.Lapsed = s.lapse
 	}
 	s.lapse, s.failures = nil, evidence.Failures{}
