@@ -26,6 +26,8 @@ type tagWait struct {
 	result check.Result
 	head   chain.Head
 	began  time.Duration
+	// failures is what its failures would come to, if it were behind no call.
+	failures evidence.Failures
 	// askedAt is when the leader was last asked, and calls its answer, as of reopenings.
 	askedAt    time.Duration
 	calls      []wire.EarlierCall
@@ -66,9 +68,10 @@ func (l *Lane) awaitsTag(s *openSlot, failure *order.Failure) bool {
 func (l *Lane) doubtTag(s *openSlot, result *check.Result, head *chain.Head, began time.Duration) {
 	w := s.tagWait
 	if w == nil || w.stage == cannotMend || !evidence.SamePart(&result.Failure, &w.result.Failure) {
-		w = &tagWait{}
+		w = &tagWait{failures: s.failures}
 	}
 	s.tagWait, w.result, w.head, w.began = w, *result, *head, began
+	w.failures.Weigh(&wire.Verdict{Failure: result.Failure, Block: head.Number, BlockTime: l.cfg.Profile.BlockTime}, evidence.Due{Named: true}, began, l.now)
 	if _, mayRun := l.failedCall(s, &result.Failure); mayRun && w.stage != listed && (w.askedAt == 0 || l.now-w.askedAt >= restPeriod) {
 		w.askedAt, l.mending.wanted = l.now, append(l.mending.wanted, wire.Verdict{Order: s.Order.ID, WantsEarlier: true})
 	}
@@ -142,6 +145,7 @@ func (l *Lane) mendingTried(answers []chain.Answer) {
 		case l.isCurrent(c):
 			c.stage, c.calls, s.AwaitedTag, s.waitsPast = cannotMend, nil, false, order.BlockRef{}
 			if s.failures.Strength == 0 && s.lapse == nil {
+				s.failures = c.failures
 				l.weigh(s, &c.result, nil, &c.head, c.began)
 			}
 			l.repair.hurry(l.now)
