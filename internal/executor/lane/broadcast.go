@@ -17,6 +17,8 @@ const (
 	maxSendBytes = 1 << 20
 	// gapWindow is the first send after a gap or a refusal. Nodes often hold the rest already, or would refuse it too.
 	gapWindow = 8
+	// undelayed is how many setbacks in a row may be chance.
+	undelayed = 2
 	// sendsRemembered is how many slow sends may still have their replies used.
 	sendsRemembered = 4
 	// poolDelay is how long a node may take to count a transaction that it has acknowledged.
@@ -59,6 +61,8 @@ type broadcast struct {
 	// showsPool means that pending counts our sends. It has missed its own nonce so many times in a row.
 	showsPool bool
 	misses    int
+	// furthest is the highest pending nonce since a reorg last reopened a slot.
+	furthest order.Nonce
 	// reached is the first nonce that no node is known ever to have had.
 	reached order.Nonce
 	// pooled is the first nonce not known to be in a pool, which it has been since pooledAt.
@@ -110,10 +114,19 @@ func (b *broadcast) active() bool { return len(b.sends) > 0 && !b.overdue || b.p
 
 func (b *broadcast) offer(nonce order.Nonce) { b.firstDue = min(b.firstDue, nonce) }
 
+// reach returns how many slots are worth a check for the coming sends. A window that chance has cut soon grows again, and
+// each small send would otherwise wait for a check of its own.
+func (b *broadcast) reach() int {
+	if b.setbacks <= undelayed {
+		return maxWindow
+	}
+	return b.window
+}
+
 // backOff returns how long to wait after a setback. The first retries are at once, since most errors do not come twice.
 // A first slot that gets no answer goes alone, and for a while often, since a few failures in a row do not yet show an outage.
 func (l *Lane) backOff() time.Duration {
-	const undelayed, step = 2, 25 * time.Millisecond
+	const step = 25 * time.Millisecond
 	most := time.Second
 	if l.unlucky() {
 		most = unluckyPeriod
@@ -220,11 +233,11 @@ func (l *Lane) sendPatience(count int) time.Duration {
 	return patience
 }
 
-// probesInstead makes the repeat of a send that hangs a bare read of the pending nonce: every other time, and when repeats
-// have run out. A sequencer holds a send whose nonce is ahead, and with it the read that would show what it lacks.
+// probesInstead makes the repeat of a send that hangs a bare read of the pending nonce: every other time, when repeats have run out,
+// and after a large send, most of which nodes usually have. A sequencer holds a send whose nonce is ahead, and with it the read that would show what it lacks.
 func (b *broadcast) probesInstead() bool {
 	hanging := b.overdue && len(b.sends) > 0 && len(b.sends[len(b.sends)-1].txs) > 0
-	return hanging && (b.showsPool && b.setbacks%2 == 0 || !b.hedge.Spend())
+	return hanging && (b.showsPool && (b.setbacks%2 == 0 || len(b.sends[len(b.sends)-1].txs) > gapWindow) || !b.hedge.Spend())
 }
 
 func (l *Lane) dueSlots() (txs []sentTx, raws [][]byte) {
@@ -420,6 +433,9 @@ func (l *Lane) notePending(pending order.Nonce, askedAt time.Duration) (gap bool
 	b := &l.broadcast
 	if pending != b.pending {
 		b.misses = 0
+	}
+	if b.showsPool && pending > b.furthest && pending <= l.state.Next { // Sends get through, whatever becomes of their replies.
+		b.furthest, b.setbacks = pending, 0
 	}
 	b.probed, b.pending, b.probeAt = true, pending, never
 	b.reached = max(b.reached, min(pending, l.state.Next))

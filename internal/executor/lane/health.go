@@ -50,8 +50,8 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 	case l.unsent():
 		return 0, wire.Stuck, l.trouble(b.pooled)
 	}
-	// Behind a rate limit or a recheck, more would only wait signed, and need checking again.
-	if s := l.slots[l.broadcast.reached]; s != nil && l.now-s.LearntAt > checkLifetime || l.awaitsRecheck() {
+	// Behind a rate limit or arrears, more would only wait signed, and need checking again.
+	if s := l.slots[l.broadcast.reached]; s != nil && l.now-s.LearntAt > checkLifetime || l.hasArrears() {
 		return 0, wire.Healthy, ""
 	}
 	// What is mined gives its reserve back, so a lane that is short of funds only keeps fewer slots open.
@@ -78,11 +78,11 @@ func (l *Lane) room(promised int) (int, wire.Health, string) {
 	return room, wire.Healthy, l.sizingTrouble()
 }
 
-// awaitsRecheck reports whether a plain call has to go out, and first needs a check or a no-op. What is signed behind it could lapse
-// meanwhile, and each call that does stops the lane for another block.
-func (l *Lane) awaitsRecheck() bool {
+// hasArrears reports whether a plain order's transaction has outlasted its check and has yet to go out, as after a reorg.
+// What is signed behind it could lapse meanwhile, and each call that does stops the lane for another block.
+func (l *Lane) hasArrears() bool {
 	for s := range l.unmined(l.broadcast.firstDue) {
-		if !s.Sent && !s.Order.IsCarrier() && !l.sendable(s) {
+		if !s.Sent && !s.Order.IsCarrier() && l.stamp.Wall.Sub(s.Attempt.At) > l.cfg.MaxCheckAge {
 			return true
 		}
 	}

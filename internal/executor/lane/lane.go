@@ -279,7 +279,7 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 		}
 	}
 	if m.Lane.Mined < l.state.Mined { // The pending nonce may count what a reorg has removed.
-		l.broadcast.probeAt = 0
+		l.broadcast.probeAt, l.broadcast.furthest = 0, m.Lane.Mined
 	}
 	l.now, l.state, l.chain, l.floor = now, m.Lane, m.Chain, m.Chain.Cursor.Number
 	l.final = m.Chain.Final

@@ -155,7 +155,7 @@ func (l *Lane) review() (noops, calls []repairCase, raise bool) {
 	r, from := &l.repair, l.consumed()
 	room := l.recheckRoom()
 	windowEnd := l.broadcast.firstDue + order.Nonce(l.broadcast.window)
-	sendsEnd := l.broadcast.firstDue + order.Nonce(min(l.broadcast.window, room))
+	sendsEnd := l.broadcast.firstDue + order.Nonce(min(l.broadcast.reach(), room))
 	for s := range l.unmined(from) {
 		if len(noops) == maxBatch {
 			break
