@@ -18,9 +18,9 @@ func (l *Lane) noteHead(head *chain.Head) {
 }
 
 // resendBehind takes a slot that is new to the lane. If a later one is open, a reorg has undone this one, and nodes may have
-// dropped all behind the gap. No pending nonce shows that until the gap is filled, so they go again with it.
+// dropped all behind the gap. They go again with it, since a pending nonce shows that only once the gap is filled, if at all.
 func (l *Lane) resendBehind(nonce order.Nonce) {
-	if l.slots[nonce+1] != nil {
+	if l.slots[nonce+1] != nil && (!l.broadcast.showsPool || l.hasQuotaToSpare()) {
 		l.resendFrom(nonce + 1)
 	}
 }
