@@ -76,15 +76,16 @@ func TestALargeSendThatHangsIsFollowedByAReadOfThePendingNonce(t *testing.T) {
 	}
 }
 
-func TestSendsThatGetThroughAreNotBackedOffForTheirLostReplies(t *testing.T) {
-	r, pending := undone(600, 600)
-	answer := r.node
-	r.node = func(nonces []order.Nonce) (chain.Sent, bool) {
-		sent, _ := answer(nonces)
-		return sent, len(nonces) > 0
-	}
-	if r.run(5 * time.Second); *pending < 600 {
-		t.Errorf("%d of 600 calls are out", *pending)
+func TestOnlyAPendingNonceThatGetsFurtherEndsABackOff(t *testing.T) {
+	r, _ := undone(200, 200)
+	for _, step := range []struct {
+		pending order.Nonce
+		ends    bool
+	}{{0, false}, {20, true}, {10, false}, {20, false}, {21, true}} {
+		r.broadcast.setbacks = 6
+		if r.notePending(step.pending, r.clock); (r.backOff() == 0) != step.ends {
+			t.Errorf("at %d it backs off for %s", step.pending, r.backOff())
+		}
 	}
 }
 
