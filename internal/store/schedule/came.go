@@ -106,6 +106,10 @@ func (s *Scheduler) awaitBlock(t *Ticket) {
 		known.heldFor, known.heldAt, known.anew = s.came(t), s.now.Monotonic, false
 		s.revisions.set(t.order.ID, known, s.now)
 	}
+	if s.leavesToScouts(t) {
+		s.sleep(t, nap{reason: wire.ForBlock, until: s.now.Monotonic + mostEarlyNap, behindScouts: true})
+		return
+	}
 	span := firstEarlyNap
 	if age := s.now.Monotonic - t.checkableSince; age >= leastEarlyNap {
 		span = min(max(age/earlyNapShare, leastEarlyNap), mostEarlyNap)

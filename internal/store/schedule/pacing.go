@@ -60,6 +60,7 @@ type pacing struct {
 	backlog           bool
 	reserved, express *Lane
 	throughput        throughput
+	scouting          scouting
 	gasWindow         gasWindow
 }
 

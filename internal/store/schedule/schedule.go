@@ -205,6 +205,7 @@ func (s *Scheduler) signed(t *Ticket, o *order.Order) {
 	for _, at := range t.seats {
 		at.last, at.lastFrom = t, o.Signer
 	}
+	s.noteThrough(t)
 	c.offer.signed(o, &c.market, s.now)
 	c.signedBesideTrial(t, o, s.now)
 	var gas float64

@@ -43,6 +43,8 @@ type Ticket struct {
 	// seats are its places in groups, and kept is how long it has kept its tag's turn while asleep.
 	seats []seat
 	kept  time.Duration
+	// scoutedIn, unless zero, is the since of the last scouting in which it asked for a late block.
+	scoutedIn time.Duration
 	// passedAt, unless zero, is the block since which later orders of its tag have passed it from another address. overdue means that this has lasted too long.
 	passedAt uint64
 	overdue  bool
@@ -154,6 +156,8 @@ type nap struct {
 	keepsTurn bool
 	// forSift means that its chain's crowds hold it.
 	forSift bool
+	// behindScouts means that it waits for another order to show that a block has come.
+	behindScouts bool
 	// failing, unless zero, is its place among the failing orders that wait for their turn.
 	failing failingPlace
 	// sources names those that it waits for, and ids its feeds there.
