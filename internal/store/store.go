@@ -216,6 +216,7 @@ func (s *store) dispatchConfig() dispatch.Config {
 	cluster := s.node.Current()
 	cfg := dispatch.Config{Name: s.node.Name, Shard: s.shard, Shards: cluster.Shards, Tuning: cluster.Tuning, Log: s.node.Log, Chains: map[uint64]chain.Profile{}}
 	cfg.Policy, cfg.MarkSecret, cfg.NamedOnly = s.policy, s.node.MarkSecret, cluster.NamedOnly
+	cfg.Strained = s.mu.strained
 	cfg.Backup, cfg.Legacy = s.backupReach, s.notes.lastLegacy()
 	cfg.Cold, cfg.Witnesses = s.warmFrom.Load() == 0, s.witnesses
 	cfg.Founded = cfg.Cold && s.replica.Status().Founded

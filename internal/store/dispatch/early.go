@@ -24,6 +24,10 @@ func (l *Leader) queueEarly(submissions []ledger.Submission) []*schedule.Ticket 
 	if p := &l.proposals; p.pendingBytes >= l.cfg.Limits.Bytes || p.took > l.cfg.Tuning.MaxCheckAge/earlyShare {
 		return nil
 	}
+	// Otherwise their tickets are issued beside the ledger, which saves more time than a commit takes. See journal/leader-at-30000.md.
+	if l.cfg.Strained != nil && l.cfg.Strained() {
+		return nil
+	}
 	tickets := make([]*schedule.Ticket, len(submissions))
 	for i, s := range submissions {
 		if s.Refusal == 0 && l.likelyDue(s.Spec) {

@@ -61,6 +61,8 @@ type Config struct {
 	MarkSecret *order.MarkSecret
 	// Backup, if set, returns the log index that the backup has reached, and whether the shard has one.
 	Backup func() (saved uint64, expected bool)
+	// Strained, if set, reports whether this store has little time to spare.
+	Strained func() bool
 	// Legacy is the newest that this store has heard of.
 	Legacy wire.Legacy
 	// Development are the chains whose coins are worthless, and whose windows may be too wide to fence after each restart.
