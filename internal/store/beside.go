@@ -47,7 +47,8 @@ func (s *store) applyDecoded(entries []replica.Entry) error {
 }
 
 // applyBeside applies a leader's command. If that is large, the dispatcher absorbs its changes on another goroutine
-// while the ledger goes on. The result is the same as in turn, since neither touches what the other changes.
+// while the ledger goes on. The result is the same as in turn, since neither touches what the other changes. Its events
+// and its checksum are then written up on a third, while the dispatcher goes on.
 func applyBeside(state *ledger.Ledger, leader *dispatch.Leader, index uint64, command *ledger.Command, clock func() dispatch.Clock) ([]ledger.Outcome, []ledger.Change) {
 	type step struct {
 		outcomes []ledger.Outcome
@@ -72,6 +73,11 @@ func applyBeside(state *ledger.Ledger, leader *dispatch.Leader, index uint64, co
 		handed = len(changes)
 		steps <- step{outcomes, changes}
 	})
+	if writeUp := state.WriteUp(); len(changes) >= changesPerHandover {
+		go writeUp()
+	} else {
+		writeUp()
+	}
 	if steps != nil {
 		close(steps)
 		absorbing.Wait()

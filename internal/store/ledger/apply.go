@@ -41,18 +41,20 @@ func Decode(data []byte) (*Command, error) {
 // Apply applies the log entry at index, which is nil if it is not a command. It returns one
 // outcome for each operation, and the changed orders in order; those are valid until the next call.
 func (l *Ledger) Apply(index uint64, command *Command) ([]Outcome, []Change) {
+	defer l.writeUp()
 	return l.ApplyInSteps(index, command, func([]Outcome, []Change) {})
 }
 
 // ApplyInSteps is Apply that also gives soFar, after each operation and within a large firing, the start of what it will return. Any goroutine may read that.
+// It leaves some work for WriteUp.
 func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outcome, []Change)) ([]Outcome, []Change) {
+	l.writeUp()
 	l.meta.Applied = index
 	if command == nil {
 		return nil, nil
 	}
 	clear(l.changes)
 	clear(l.unminedByTag)
-	l.sums.changes, l.sums.ends = l.sums.changes[:0], l.sums.ends[:0]
 	l.version, l.now, l.changes = max(cmp.Or(command.format, command.oldestReader()), l.lineage.Raised), command.Time, l.changes[:0]
 	l.time, l.superseded = command.Margin.Around(command.Time), 0
 	if !command.Margin.Disputed {
@@ -104,6 +106,7 @@ func (l *Ledger) ApplyInSteps(index uint64, command *Command, soFar func([]Outco
 	l.reviewDependents()
 	l.evict(created)
 	l.extendLineage()
+	l.closeMinutes()
 	return outcomes, l.changes
 }
 

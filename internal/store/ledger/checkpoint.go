@@ -50,6 +50,7 @@ func (l *Ledger) Unsaved() int { return len(l.orders.versions) }
 
 // Checkpoint takes a checkpoint. Each must be written, and passed to Saved, before the next is taken.
 func (l *Ledger) Checkpoint() *Checkpoint {
+	l.writeUp()
 	l.checkpoints++
 	cp := &Checkpoint{Applied: l.meta.Applied, Time: l.sureTime, number: l.checkpoints, lastEvent: l.meta.LastEvent, orders: l.orders.versions, lastWrites: l.orders.lastWrites}
 	for _, page := range l.events.pages[l.events.after(l.events.taken):] {
@@ -260,6 +261,7 @@ func (cp *Checkpoint) indexTries(o *order.Order, id []byte) {
 
 // Saved tells the ledger that its disk now shows a checkpoint, so memory may let go of it.
 func (l *Ledger) Saved(cp *Checkpoint) {
+	l.writeUp()
 	l.saved = cp.number
 	for table, writes := range &cp.tables {
 		l.orders.lastWrites[table] = len(writes)

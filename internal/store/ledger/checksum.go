@@ -23,43 +23,23 @@ const (
 )
 
 // Checksum returns the sum after the newest command. Its index is zero if this process has applied none.
-func (l *Ledger) Checksum() wire.Checksum { return l.sums.newest }
+func (l *Ledger) Checksum() wire.Checksum {
+	l.writeUp()
+	return l.sums.newest
+}
 
 // ChecksumAt returns the sum after a recent command.
 func (l *Ledger) ChecksumAt(index uint64) (sum uint64, known bool) {
+	l.writeUp()
 	c := l.sums.recent[index%sumsKept]
 	return c.Sum, index != 0 && c.Index == index
 }
 
-// report lists a change for Apply to return. What it adds to the checksum is written down now, while the order is in the processor's cache,
-// after room for the sum of all before it.
+// report lists a change for Apply to return.
 func (l *Ledger) report(old, fresh *order.Order) {
 	l.tally(old, fresh)
 	l.notePace(old, fresh)
-	s := &l.sums
-	s.changes = s.changes.numbers(0).order(fresh)
-	if l.version >= 4 {
-		s.changes = s.changes.orderSince4(fresh)
-	}
-	if l.version >= 6 {
-		s.changes = s.changes.numbers(uint64(len(fresh.Tries)), uint64(fresh.Rearms()), uint64(fresh.Spec.Retries()))
-	}
-	if fresh.LeftGuard {
-		s.changes = s.changes.numbers(1)
-	}
-	if fresh.FeeIncomplete {
-		s.changes = s.changes.numbers(2)
-	}
-	if r := fresh.Refused; r != nil {
-		s.changes = s.changes.numbers(r.Revision, uint64(r.Expiry))
-	}
-	if story := fresh.Story; story != nil {
-		s.changes = s.changes.numbers(uint64(story.DueAt)).text(string(story.Waits))
-	}
-	if !fresh.Ticket.IsZero() {
-		s.changes = s.changes.carried(fresh)
-	}
-	l.changes, s.ends = append(l.changes, Change{Old: old, New: fresh}), append(s.ends, len(s.changes))
+	l.changes = append(l.changes, Change{Old: old, New: fresh})
 }
 
 // sumAlso adds a change that is no order's.
@@ -67,18 +47,10 @@ func (l *Ledger) sumAlso(name string, numbers ...uint64) {
 	l.lineage.Checksum = xxhash.Sum64(summand(nil).numbers(l.lineage.Checksum).text(name).numbers(numbers...))
 }
 
-func (l *Ledger) sumChanges() {
-	s, m := &l.sums, &l.meta
-	b := summand(s.buf[:0]).numbers(l.lineage.Checksum, m.Applied, m.LastEvent)
-	start := 0
-	for _, end := range s.ends {
-		before := xxhash.Sum64(b)
-		b = s.changes[start:end:end]
-		binary.LittleEndian.PutUint64(b, before)
-		start = end
-	}
-	b = append(s.buf[:0], b...)
-	if m.Applied%entriesPerLaneSum == 0 {
+// lanesSummand returns what the chains and lanes add to the sum of the command that is ending.
+func (l *Ledger) lanesSummand() summand {
+	b := l.sums.lanes[:0]
+	if l.meta.Applied%entriesPerLaneSum == 0 {
 		for _, c := range l.sortedChains() {
 			b = b.chain(&c.Chain)
 			if l.version >= 4 {
@@ -89,12 +61,23 @@ func (l *Ledger) sumChanges() {
 			}
 		}
 	}
-	l.lineage.Checksum, s.buf = xxhash.Sum64(b), b
-	s.newest = wire.Checksum{Index: m.Applied, Sum: l.lineage.Checksum}
+	l.sums.lanes = b
+	return b
+}
+
+func (l *Ledger) sumChanges(index, lastEvent uint64, lanes summand) {
+	s := &l.sums
+	b := s.buf[:0].numbers(l.lineage.Checksum, index, lastEvent)
+	for _, change := range l.changes {
+		b = b[:0].numbers(xxhash.Sum64(b)).change(change.New, l.version)
+	}
+	s.buf = append(b, lanes...)
+	l.lineage.Checksum = xxhash.Sum64(s.buf)
+	s.newest = wire.Checksum{Index: index, Sum: l.lineage.Checksum}
 	if s.recent == nil {
 		s.recent = map[uint64]wire.Checksum{}
 	}
-	s.recent[m.Applied%sumsKept] = s.newest
+	s.recent[index%sumsKept] = s.newest
 }
 
 // summand is the bytes that are hashed.
@@ -108,6 +91,32 @@ func (b summand) numbers(numbers ...uint64) summand {
 }
 
 func (b summand) text(s string) summand { return append(b.numbers(uint64(len(s))), s...) }
+
+func (b summand) change(fresh *order.Order, version uint8) summand {
+	b = b.order(fresh)
+	if version >= 4 {
+		b = b.orderSince4(fresh)
+	}
+	if version >= 6 {
+		b = b.numbers(uint64(len(fresh.Tries)), uint64(fresh.Rearms()), uint64(fresh.Spec.Retries()))
+	}
+	if fresh.LeftGuard {
+		b = b.numbers(1)
+	}
+	if fresh.FeeIncomplete {
+		b = b.numbers(2)
+	}
+	if r := fresh.Refused; r != nil {
+		b = b.numbers(r.Revision, uint64(r.Expiry))
+	}
+	if story := fresh.Story; story != nil {
+		b = b.numbers(uint64(story.DueAt)).text(string(story.Waits))
+	}
+	if !fresh.Ticket.IsZero() {
+		b = b.carried(fresh)
+	}
+	return b
+}
 
 // order leaves the call out. It comes from the log, and every attempt's hash is checked against it.
 func (b summand) order(o *order.Order) summand {

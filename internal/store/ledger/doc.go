@@ -22,7 +22,7 @@
 //
 // Begin with apply.go, which takes a command, and journal.go, which gives out nonces.
 //
-//   - The log: command, apply, settings, placement, lineage, checksum.
+//   - The log: command, apply, settings, placement, lineage, checksum, minutes.
 //   - Memory and disk: ledger, records, schema, open, cache, fetch, checkpoint.
 //   - An order's life: submit, orders, transitions, timers, triggers, journal, prove, tries.
 //   - Orders that depend on each other: groups, after, teams, forerunners, doom.

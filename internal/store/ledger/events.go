@@ -70,14 +70,20 @@ func (l *Ledger) emit(old, o *order.Order) {
 	if l.version >= 8 {
 		event.Told, event.InRecovery, event.FeeIncomplete = countEnd(old, o), l.Recovering(), o.FeeIncomplete
 	}
-	log := &l.events
-	if log.taken == l.meta.LastEvent || len(log.pages[len(log.pages)-1].data)+event.Msgsize() > eventPageBytes {
-		log.pages = append(log.pages, eventPage{data: make([]byte, 0, eventPageBytes)})
-	}
 	l.meta.LastEvent++
-	page := &log.pages[len(log.pages)-1]
-	page.data, _ = event.MarshalMsg(page.data) // Encoding to memory cannot fail.
-	page.last = l.meta.LastEvent
+	l.minutes.events = append(l.minutes.events, event)
+}
+
+// add encodes the newest events, of which the last has a number.
+func (e *eventLog) add(events []order.Event, last uint64) {
+	for i := range events {
+		event, before := &events[i], last-uint64(len(events)-i)
+		if e.taken == before || len(e.pages[len(e.pages)-1].data)+event.Msgsize() > eventPageBytes {
+			e.pages = append(e.pages, eventPage{data: make([]byte, 0, eventPageBytes)})
+		}
+		page := &e.pages[len(e.pages)-1]
+		page.data, page.last = encode(page.data, event), before+1
+	}
 }
 
 // countEnd edits an order that an event tells of, and returns that event's Told. old may be nil.
@@ -127,6 +133,7 @@ func (l *Ledger) LastEvent() uint64 { return l.meta.LastEvent }
 
 // RecentEvents returns up to limit events that follow number after, or false if only the disk has them.
 func (l *Ledger) RecentEvents(after uint64, limit int) ([]order.Event, bool) {
+	l.writeUp()
 	reply := wire.Reply{Cursor: after}
 	for _, page := range l.events.pages[l.events.after(after):] {
 		if !readEvents(l.events.decoded.of(page), page.last, &reply, limit) {

@@ -12,6 +12,8 @@ func TestStreamsShareTheDecodingOfEvents(t *testing.T) {
 	var l Ledger
 	for i := range uint64(10_000) {
 		l.emit(nil, &order.Order{Spec: &order.Spec{Key: fmt.Sprint("key", i)}})
+		l.closeMinutes()
+		l.writeUp()
 		if i%97 != 0 {
 			continue
 		}

@@ -21,6 +21,7 @@ type Ledger struct {
 	meta          meta
 	lineage       lineage
 	sums          sums
+	minutes       minutes
 	chains        map[uint64]*chain
 
 	orders orderCache

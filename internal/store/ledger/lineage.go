@@ -38,7 +38,7 @@ func (l *Ledger) beginTerm(id uint64) {
 	l.drawTickets()
 }
 
-// extendLineage ends a command.
+// extendLineage adds a command to its term.
 func (l *Ledger) extendLineage() {
 	if l.version < firstSummed {
 		return
@@ -47,7 +47,6 @@ func (l *Ledger) extendLineage() {
 		terms[len(terms)-1].Last = l.meta.Applied
 		l.date(&terms[len(terms)-1])
 	}
-	l.sumChanges()
 }
 
 // LastCommand returns the index of the newest command, and the ID of its term.

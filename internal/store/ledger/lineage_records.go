@@ -31,8 +31,6 @@ type term struct {
 type sums struct {
 	recent map[uint64]wire.Checksum
 	newest wire.Checksum
-	buf    []byte
-	// changes is what the changes of the command being applied add, and ends is where each ends.
-	changes summand
-	ends    []int
+	// These two are only buffers.
+	buf, lanes summand
 }
