@@ -82,8 +82,7 @@ type laneState struct {
 	stream
 	queue *schedule.Lane
 	pace  treasury.Pace
-	// heldBy is why it took no order at the last tick, and spells are as of spellsAt.
-	heldBy   order.Cause
+	// spells are as of spellsAt.
 	spells   []ledger.Spell
 	spellsAt order.Time
 }

@@ -35,8 +35,8 @@ func (l *Leader) reviewWaits() {
 		}
 		var counts [order.Causes]int
 		for _, ln := range c.lanes {
-			if ln.heldBy = l.holdsUp(ln); ln.configured && !ln.queue.NamedOnly && !ln.queue.Treasury {
-				counts[ln.heldBy]++
+			if ln.queue.HeldBy = l.holdsUp(ln); ln.configured && !ln.queue.NamedOnly && !ln.queue.Treasury {
+				counts[ln.queue.HeldBy]++
 			}
 			l.noteSpell(ln, ofChain)
 		}
@@ -47,7 +47,7 @@ func (l *Leader) reviewWaits() {
 		if all == 0 && (!c.compared || !l.trusted() || !l.covered(c)) {
 			all = order.ByNoLane
 		}
-		l.schedule.HeldUp(c.queue, all, l.isRationed(c, quota.Check, quota.Urgent, quota.Send), func(ln *order.Lane) order.Cause { return l.lanes[ln.ID].heldBy }, l.now)
+		l.schedule.HeldUp(c.queue, all, l.isRationed(c, quota.Check, quota.Urgent, quota.Send), l.now)
 	}
 	if untold := l.schedule.Untold(maxUntold); len(untold) > 0 {
 		l.propose(ledger.Op{Holdups: &ledger.Holdups{Orders: untold}}, func(ledger.Outcome) {})

@@ -31,6 +31,8 @@ type Lane struct {
 	// GuardTrouble is why guard is zero, if its holder knows. Otherwise it has verified that one.
 	GuardTrouble string
 	guard        common.Address
+	// HeldBy is why it took no order at the last tick, or zero.
+	HeldBy order.Cause
 	// NamedOnly means that it sends only the orders that name it.
 	NamedOnly bool
 	// Treasury means that it sends only top-ups.
@@ -55,6 +57,8 @@ type Lane struct {
 	// expected is the gas of each slot that was not yet seen mined, in nonce order, and gas their sum for each priority.
 	expected []slotGas
 	gas      [order.Priorities]float64
+	// firstExpected is the first one's nonce. Every survey asks for it, and would otherwise miss the processor's cache.
+	firstExpected order.Nonce
 	// unfed has the feeds for which it should try another executor, until a little after their orders' next tries.
 	unfed map[order.Feed]time.Duration
 	// slowUntil is the nonce after its last order that is not urgent, and suspectUntil that after its last suspect.
@@ -105,7 +109,7 @@ func (ln *Lane) signed(o *order.Order, gas float64, now time.Duration) {
 	ln.gas[o.Spec.Priority] += gas
 	ln.usedAt = now
 	if len(ln.expected) == 1 {
-		ln.movedIn, ln.flowing = o.Attempts[0].Checked.Number, false
+		ln.firstExpected, ln.movedIn, ln.flowing = o.Nonce, o.Attempts[0].Checked.Number, false
 	}
 	if o.Spec.Priority != order.Urgent {
 		ln.slowUntil = o.Nonce + 1
@@ -123,8 +127,11 @@ func (s *Scheduler) noteReopened(old, o *order.Order) {
 }
 
 func (ln *Lane) forgetMined() {
-	for ; len(ln.expected) > 0 && ln.expected[0].nonce < ln.state.Mined; ln.expected = ln.expected[1:] {
+	for len(ln.expected) > 0 && ln.firstExpected < ln.state.Mined {
 		ln.gas[ln.expected[0].priority] -= ln.expected[0].gas
+		if ln.expected = ln.expected[1:]; len(ln.expected) > 0 {
+			ln.firstExpected = ln.expected[0].nonce
+		}
 	}
 	if len(ln.expected) == 0 {
 		clear(ln.gas[:]) // Rounding must leave nothing behind.

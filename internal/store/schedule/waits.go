@@ -91,8 +91,8 @@ func (a *timesheet) takeOver(former *timesheet) {
 }
 
 // HeldUp notes what keeps a chain from signing any order, or zero, and whether a quota holds back its checks or sends.
-// ofLane gives the same for one lane.
-func (s *Scheduler) HeldUp(c *Chain, all order.Cause, rationed bool, ofLane func(*order.Lane) order.Cause, now Clock) {
+// Each lane's HeldBy must be up to date.
+func (s *Scheduler) HeldUp(c *Chain, all order.Cause, rationed bool, now Clock) {
 	var u usage
 	if all == 0 && c.Queued() > 0 {
 		u = c.survey()
@@ -105,7 +105,7 @@ func (s *Scheduler) HeldUp(c *Chain, all order.Cause, rationed bool, ofLane func
 		c.timelines[p] = c.timelines[p].then(cause, now.Monotonic)
 	}
 	for _, ln := range c.lanes {
-		cause := cmp.Or(all, ofLane(ln.state))
+		cause := cmp.Or(all, ln.HeldBy)
 		if cause == 0 && ln.tied.Len() > 0 {
 			if cause = c.timelines[order.Normal].current(); ln.isFull() {
 				cause = order.ByRoom
