@@ -63,7 +63,12 @@ func Bucket(key string) uint16 {
 }
 
 // ShardOf returns the shard, from 0, that owns a key.
-func ShardOf(key string, shards int) int { return int(Bucket(key)) % shards }
+func ShardOf(key string, shards int) int {
+	if shards == 1 {
+		return 0
+	}
+	return int(Bucket(key)) % shards
+}
 
 // FenceKey returns a key for the order that holds a no-op of a recovery's fence.
 func FenceKey(noop common.Hash, try int) string { return fmt.Sprintf("fence-%x-%d", noop[:8], try) }

@@ -160,6 +160,7 @@ func (l *Ledger) Chain(id uint64) *order.Chain {
 func (l *Ledger) Lanes() []*order.Lane {
 	var lanes []*order.Lane
 	for _, c := range l.sortedChains() {
+		lanes = slices.Grow(lanes, len(c.lanes))
 		for _, ln := range c.lanes {
 			lanes = append(lanes, &ln.Lane)
 		}

@@ -74,7 +74,7 @@ func (s *Scheduler) HasRoom(spec *order.Spec) bool {
 // AsWaiting counts the queued orders that count against max_waiting: stops, those that wait for the policy or for a source,
 // and those that are past their chain's max_queued.
 func (s *Scheduler) AsWaiting() (count int) {
-	for _, c := range s.chains {
+	for _, c := range s.listed {
 		count += c.Queued() - min(c.takenRoom.due(), s.tuning.MaxQueued)
 	}
 	return count
