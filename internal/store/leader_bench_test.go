@@ -127,6 +127,7 @@ func newWorld(tb testing.TB, guard common.Address) *world {
 	rules := &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: benchContract, Guarded: guard != common.Address{}, Batched: true}}, MaxGas: 1e6, Ceilings: order.Ceilings{Call: 1e12, Noop: 1e12}}
 	cfg := dispatch.Config{Shards: 1, Chains: map[uint64]chain.Profile{}, Tuning: config.DefaultTuning(), Policy: func(uint64) *policy.Rules { return rules }}
 	cfg.Tuning.Lease, cfg.MarkSecret = time.Hour, &order.MarkSecret{1}
+	cfg.Strained = func() bool { return w.timed() || w.now.Monotonic%(10*beat) < 5*beat } // A test has it both ways.
 	hello := &wire.Heartbeat{CanSign: true}
 	for _, id := range []uint64{9001, 9002, 9003} {
 		profile, _, _ := chain.DefaultProfile(id)
@@ -155,6 +156,11 @@ func (*world) Scan(dispatch.Peer, *wire.Request) {}
 func (*world) Stores() []wire.StoreView          { return nil }
 func (*world) DiskFull() bool                    { return false }
 func (*world) Waited(time.Duration)              {}
+
+func (w *world) timed() bool {
+	_, timed := w.TB.(*testing.B)
+	return timed
+}
 
 func (w *world) locked(part string, do func()) {
 	began := time.Now()
@@ -185,7 +191,7 @@ func (w *world) beat(requests int) {
 		w.others(requests)
 	}()
 	for !done.Load() { // A busy leader keeps its core.
-		if _, timed := w.TB.(*testing.B); !timed {
+		if !w.timed() {
 			runtime.Gosched()
 		}
 	}
