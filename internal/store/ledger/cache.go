@@ -28,7 +28,6 @@ type orderCache struct {
 	// specBytes is the size of every entry's spec. keptBytes counts against MaxIncludedBytes.
 	specBytes, keptBytes int
 	shares               map[string]*Share
-	queues               queues
 }
 
 // entry has all that evicting an order needs, since the order itself has left the processor's cache by then.
@@ -69,17 +68,17 @@ func (c *orderCache) add(o *order.Order) *entry {
 	e := c.byID.add(o)
 	e.state, e.keyHash = o.State, keyindex.Hash(o.Spec.Key)
 	c.byKey.Add(e.keyHash, o.ID)
-	c.queues.changed(nil, o)
 	return e
 }
 
 // replace makes fresh an order's version in the next checkpoint, which has this number. old is nil for a new order.
-func (c *orderCache) replace(old, fresh *order.Order, checkpoint uint64) {
+// It returns the version that was in memory, or nil.
+func (c *orderCache) replace(old, fresh *order.Order, checkpoint uint64) (cached *order.Order) {
 	e := c.byID.get(fresh.ID)
 	if e == nil {
 		e = c.add(fresh)
 	} else {
-		c.queues.changed(e.order, fresh)
+		cached = e.order
 	}
 	if e.checkpoint < checkpoint {
 		e.checkpoint, e.version = checkpoint, int32(len(c.versions))
@@ -95,6 +94,7 @@ func (c *orderCache) replace(old, fresh *order.Order, checkpoint uint64) {
 	} else {
 		c.count(e, 1)
 	}
+	return cached
 }
 
 // evict drops some orders that the disk holds as they are. It keeps up with those that are created,

@@ -25,6 +25,7 @@ type Ledger struct {
 	chains        map[uint64]*chain
 
 	orders orderCache
+	queues queues
 	groups map[string]*cachedGroup
 	// ran holds the rows of tableRan that have changed since the last saved checkpoint.
 	ran    map[string]*cachedCalls

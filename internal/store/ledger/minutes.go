@@ -1,15 +1,17 @@
 package ledger
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// minutes are what a command leaves to be written up: its events' bytes, and its part of the checksum. That decides nothing, and reads only
-// what never changes, so a leader can go on meanwhile. Whatever reads or changes the event log or the checksum calls writeUp first.
+// minutes are what a command leaves to be written up: its events' bytes, its changes to the queues, and its part of the checksum. That decides
+// nothing, and reads only what never changes, so a leader can go on meanwhile. Whatever uses one of the three calls writeUp first.
 type minutes struct {
 	events []order.Event
+	queued []Change
 	// writeUp is nil before the first command.
 	writeUp func()
 }
@@ -28,10 +30,12 @@ func (l *Ledger) writeUp() {
 func (l *Ledger) closeMinutes() {
 	index, lastEvent, lanes := l.meta.Applied, l.meta.LastEvent, l.lanesSummand()
 	l.minutes.writeUp = sync.OnceFunc(func() {
-		events := l.minutes.events
-		l.events.add(events, lastEvent)
-		clear(events)
-		l.minutes.events = events[:0]
+		m := &l.minutes
+		l.events.add(m.events, lastEvent)
+		for _, change := range m.queued {
+			l.queues.changed(change.Old, change.New)
+		}
+		m.events, m.queued = slices.Delete(m.events, 0, len(m.events)), slices.Delete(m.queued, 0, len(m.queued))
 		if l.version >= firstSummed {
 			l.sumChanges(index, lastEvent, lanes)
 		}

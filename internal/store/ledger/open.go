@@ -17,7 +17,8 @@ func Open(disk Disk, shard, shards int) (*Ledger, error) {
 		disk: disk, shard: shard, shards: shards, meta: meta{Shards: shards},
 		Ending:     Ending{LongBacklog: LongBacklog, PerApply: settlementsPerApply, Each: backlogPace},
 		chains:     map[uint64]*chain{},
-		orders:     orderCache{byID: entries{}, queues: queues{}},
+		orders:     orderCache{byID: entries{}},
+		queues:     queues{},
 		groups:     map[string]*cachedGroup{},
 		ran:        map[string]*cachedCalls{},
 		timers:     NewTree(timer.before),
@@ -100,6 +101,7 @@ func (l *Ledger) loadResidentOrders(included []order.ID) {
 			if resident(o) {
 				l.orders.measure(l.orders.add(o))
 				l.reindex(nil, o)
+				l.queues.changed(nil, o)
 			}
 		}
 	}

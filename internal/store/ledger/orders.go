@@ -61,7 +61,9 @@ func (l *Ledger) put(old, fresh *order.Order) *order.Order {
 	}
 	fresh.LeftGuard = l.version >= 7 && leftGuard(old, fresh.Spec)
 	fresh.FeeIncomplete = l.mayLackFees(old, fresh)
-	l.orders.replace(old, fresh, l.checkpoints+1)
+	if cached := l.orders.replace(old, fresh, l.checkpoints+1); isQueued(cached) || isQueued(fresh) {
+		l.minutes.queued = append(l.minutes.queued, Change{Old: cached, New: fresh})
+	}
 	if fresh.Ended() && fresh.EndedAt == 0 {
 		fresh.EndedAt = l.now
 		l.addLostFees(fresh)

@@ -75,9 +75,10 @@ func (q *queue) count(spec *order.Spec, apply func(sum, a, b *uint256.Int) *uint
 // QueueLengths yields how many orders of each priority are queued, by chain.
 func (l *Ledger) QueueLengths() iter.Seq2[uint64, [order.Priorities]int] {
 	return func(yield func(uint64, [order.Priorities]int) bool) {
-		for _, chainID := range slices.Sorted(maps.Keys(l.orders.queues)) {
+		l.writeUp()
+		for _, chainID := range slices.Sorted(maps.Keys(l.queues)) {
 			var lengths [order.Priorities]int
-			for p, line := range l.orders.queues[chainID].lines {
+			for p, line := range l.queues[chainID].lines {
 				lengths[p] = line.Len()
 			}
 			if !yield(chainID, lengths) {
@@ -90,7 +91,8 @@ func (l *Ledger) QueueLengths() iter.Seq2[uint64, [order.Priorities]int] {
 // Line yields a chain's queued orders of one priority, from a place on.
 func (l *Ledger) Line(chainID uint64, priority order.Priority, from QueuePlace) iter.Seq[*order.Order] {
 	return func(yield func(*order.Order) bool) {
-		if q := l.orders.queues[chainID]; q != nil {
+		l.writeUp()
+		if q := l.queues[chainID]; q != nil {
 			q.lines[priority].Ascend(from, func(at QueuePlace) bool { return yield(l.order(at.ID)) })
 		}
 	}
@@ -98,7 +100,8 @@ func (l *Ledger) Line(chainID uint64, priority order.Priority, from QueuePlace) 
 
 // QueuedValue returns what a chain's queued orders send, besides top-ups.
 func (l *Ledger) QueuedValue(chainID uint64) float64 {
-	if q := l.orders.queues[chainID]; q != nil {
+	l.writeUp()
+	if q := l.queues[chainID]; q != nil {
 		return q.value.Float64()
 	}
 	return 0
