@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -199,5 +200,26 @@ func TestAFollowerIsToldTheAttemptsOfItsSpans(t *testing.T) {
 	s.request(wire.Request{Attempts: []order.Slot{{Lane: lane, Nonce: 2}}})
 	if hashes := s.executor.heard[0].Reply.Hashes; len(hashes) != 2 || hashes[1] != s.ledger.Order("new1").Attempts[0].Hash {
 		t.Fatalf("it is told %v", hashes)
+	}
+}
+
+func TestAStrainedLeaderHandsAnOrderOutOnceItIsSaved(t *testing.T) {
+	s := startedShard(t)
+	s.strained = true
+	s.submit("new", 3)
+	if work := s.work(); work != nil {
+		t.Fatalf("with %d keys saved, the lane was given %+v", s.ledger.Keys(), work)
+	}
+	s.pass(t, 0)
+	s.Step(s.now)
+	var work *wire.Work
+	for _, m := range s.executor.heard {
+		work = cmp.Or(work, m.Work)
+	}
+	if work == nil || len(work.Items) != 3 {
+		t.Fatalf("with %d keys saved, the lane was given %+v", s.ledger.Keys(), work)
+	}
+	if s.sign(work); s.journaled(t) != 3 {
+		t.Fatalf("the counts are %v", s.ledger.Counts())
 	}
 }

@@ -34,6 +34,7 @@ type shard struct {
 	witnesses          *witness.Panel
 	stores             []wire.StoreView
 	diskFull           bool
+	strained           bool
 	backup             func() (uint64, bool)
 	// window, unless zero, is the configured one.
 	window int
@@ -93,7 +94,7 @@ func (s *shard) restart(t testing.TB) {
 	cfg.Witnesses, cfg.Policy = s.witnesses, func(uint64) *policy.Rules { return s.rules }
 	cfg.Tuning.Lease, cfg.Tuning.MaxCheckAge = cmp.Or(s.lease, time.Hour), cmp.Or(s.maxCheckAge, time.Hour)
 	cfg.Tuning.MaxQueued, cfg.Tuning.MaxWaiting = cmp.Or(s.maxQueued, cfg.Tuning.MaxQueued), cmp.Or(s.maxWaiting, cfg.Tuning.MaxWaiting)
-	cfg.Cold = s.cold
+	cfg.Cold, cfg.Strained = s.cold, func() bool { return s.strained }
 	cfg.MaxBytes, cfg.MarkSecret, cfg.Backup = s.maxBytes, secret, s.backup
 	s.Leader, s.proposed, s.executor, s.signer = dispatch.New(cfg, s.ledger, s, 1, s.now), nil, &peer{}, &peer{}
 	s.Connect(s.executor, pki.Identity{Name: "executor", Role: pki.Executor})
