@@ -71,8 +71,8 @@ func (l *Ledger) sumChanges(index, lastEvent uint64, lanes summand) {
 	for _, change := range l.changes {
 		b = b[:0].numbers(xxhash.Sum64(b)).change(change.New, l.version)
 	}
-	s.buf = append(b, lanes...)
-	l.lineage.Checksum = xxhash.Sum64(s.buf)
+	b = append(b, lanes...)
+	l.lineage.Checksum, s.buf = xxhash.Sum64(b), b
 	s.newest = wire.Checksum{Index: index, Sum: l.lineage.Checksum}
 	if s.recent == nil {
 		s.recent = map[uint64]wire.Checksum{}
