@@ -19,6 +19,7 @@ var (
 	firedStops  = flag.Int("fired-stops", 500_000, "how many fire in BenchmarkFiring")
 	firedStores = flag.Int("fired-stores", 3, "how many stores it has")
 	firedWatch  = flag.Duration("fired-watch", 20*time.Second, "for how long after the move it counts elections")
+	firedKill   = flag.Duration("fired-kill", 0, "how long after the move its leader is killed, if at all")
 )
 
 // BenchmarkFiring has one price move on Base's model fire a book of stops in 200 markets, which then trade. It gives the time from the
@@ -31,7 +32,8 @@ func BenchmarkFiring(b *testing.B) {
 func timeFiring(b *testing.B, guard bool) {
 	const traders, gas, pollPeriod = 400_000, 145_000, 25 * time.Millisecond
 	layout := devnet.Layout{Stores: *firedStores, Keys: 16, Guard: guard, Models: []string{"base"}}
-	ctx, info := b.Context(), devnettest.Start(b, devnet.Options{Binary: *queuedNodes, Layout: layout}).Info()
+	started := devnettest.Start(b, devnet.Options{Binary: *queuedNodes, Layout: layout})
+	ctx, info := b.Context(), started.Info()
 	api, u := must.Get(client.New(client.Config{URLs: info.API, Token: info.Token})), user{info: info}
 	defer api.Close()
 	config := load.Config{Seed: uint64(time.Now().UnixNano()), Chains: []uint64{u.chainID()}, Traders: traders, Gas: gas}
@@ -49,8 +51,12 @@ func timeFiring(b *testing.B, guard bool) {
 		fired <- time.Since(moved)
 	}()
 	var longest time.Duration
-	for n := 0; time.Since(moved) < *firedWatch; n++ {
+	for n, killed := 0, false; time.Since(moved) < *firedWatch; n++ {
 		urgent, since := u.trade(fmt.Sprint("urgent-", n)), time.Now()
+		if !killed && *firedKill != 0 && since.Sub(moved) >= *firedKill {
+			killed = true
+			must.Do(b, started.Kill(before.Leader))
+		}
 		urgent.Priority = client.Urgent
 		must.Get(api.Submit(ctx, &urgent))
 		longest = max(longest, must.Get(api.Wait(ctx, urgent.Key, client.Sent)).Attempts[0].At.Sub(since))

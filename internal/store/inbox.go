@@ -45,6 +45,15 @@ func (s *store) receive(ctx context.Context, l inbound) {
 	s.inbox.post()
 }
 
+// tell is leadLocked for what many peers may do at once, as after an election. It leaves the step to keepReading. Beside a
+// large book each step does a part of some walk, and an entry would wait in line behind one for each peer.
+func (s *store) tell(event func(now dispatch.Clock)) {
+	if s.leader != nil {
+		event(s.clock())
+		s.inbox.post()
+	}
+}
+
 func (in inbox) post() {
 	select {
 	case in.posted <- struct{}{}:

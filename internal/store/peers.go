@@ -103,7 +103,7 @@ func (s *store) join(p *peer) {
 	defer s.mu.Unlock()
 	s.peers[p] = struct{}{}
 	s.dropOutdated()
-	s.leadLocked(func(dispatch.Clock) {
+	s.tell(func(dispatch.Clock) {
 		s.leader.Connect(p, p.Peer)
 		p.Send(s.announcement())
 	})
@@ -117,7 +117,7 @@ func (s *store) part(p *peer) {
 	if !slices.ContainsFunc(slices.Collect(maps.Keys(s.peers)), func(other *peer) bool { return other.Peer == p.Peer }) {
 		s.witnesses.Left(p.Peer.Name)
 	}
-	s.leadLocked(func(now dispatch.Clock) { s.leader.Disconnect(p, now) })
+	s.tell(func(now dispatch.Clock) { s.leader.Disconnect(p, now) })
 }
 
 func (s *store) announcement() *wire.Message {

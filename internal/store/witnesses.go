@@ -62,7 +62,7 @@ func (s *store) hear(from *peer, commit wire.Commit) {
 	if s.canvass != nil {
 		s.canvass.Hear(from.Peer, commit, s.clock().Monotonic)
 	}
-	s.leadLocked(func(dispatch.Clock) {})
+	s.tell(func(now dispatch.Clock) { s.leader.Testified(now) })
 }
 
 // dropOutdated closes the connections of builds that are older than the shard, which a store that was behind may have
