@@ -39,10 +39,15 @@ type firing struct {
 func passed(orders *btree.BTreeG[threshold], reading *wire.Reading) iter.Seq[order.ID] {
 	return func(yield func(order.ID) bool) {
 		word, more := &reading.Value, true
+		least, _ := orders.Min()
+		most, _ := orders.Max()
 		for op := order.Eq; op <= order.Gte; op++ {
 			for _, signed := range []bool{false, true} {
 				// The true thresholds start at the word for these, and at the lowest value for the rest.
 				from := threshold{Bound: wire.Bound{Op: op, Signed: signed}, updated: reading.Updated}
+				if from.class() < least.class() || from.class() > most.class() { // Most watches have one comparison, and each search would wait for memory.
+					continue
+				}
 				if op == order.Eq || op == order.Lt || op == order.Lte {
 					from.Value = *word
 				} else if signed {
