@@ -3,6 +3,7 @@ package endpoint
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 )
@@ -22,5 +23,25 @@ func TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProviders(t *testing.T) {
 		if asked := r.nodes[0].reads + r.nodes[1].reads + r.nodes[2].reads; !a.Agreed || asked > 2 != repeated {
 			t.Errorf("with %d gas it gives %t, and was run %d times", gas, a.Agreed, asked)
 		}
+	}
+}
+
+func TestLargeCarriersAreSoonSpreadOverEndpointsThatWereNearAtTheirLastPoll(t *testing.T) {
+	const checks = 12
+	r := newRig(t, &node{trip: ms}, &node{trip: ms}, &node{trip: ms})
+	r.nodes[0].trip, r.nodes[1].trip, r.nodes[2].trip = 30*ms, 70*ms, 150*ms
+	r.pass(10 * time.Second)
+	for i := range uint64(3 + checks) {
+		if i == 3 {
+			r.nodes[2].reads = 0
+		}
+		carrier := probe
+		carrier.Carrier, carrier.Likely, carrier.Deal = true, heavyGas, i
+		r.nextBlock()
+		r.pass(100 * ms)
+		r.read(Check, carrier)
+	}
+	if third := r.nodes[2].reads; third != checks*2/3 {
+		t.Errorf("the furthest has made %d of %d checks", third, checks)
 	}
 }

@@ -1,0 +1,35 @@
+# Two wastes of providers' gas on Nitro
+
+**The problem.** `R2` on Nitro took 14 to 15 s, where [its checks need 12.2](four-runs.md). Its blocks do not bind. A log of every request at the simulated providers showed two causes. The runs had five cores of a shared, busy machine, unless they are called quiet.
+
+## A small carrier was not heavy
+
+A check was *heavy* if a carrier had 6,400 bytes, which is about 16 members. A heavy check is dealt to two endpoints in turn, and is not repeated. That rule is older than the runs alone.
+Nitro's smallest carrier in a backlog has 13 members, whose trials take 10M gas. It was asked again after 125 ms at a provider that was only busy, and of the third too. Base's smallest has 16, so it never showed there.
+
+A check is now also heavy if its runs are guessed at 5M gas, which is 10 ms of a provider, or seven members with trials. Smaller ones, such as most urgent orders', are hedged as before.
+
+| Seed 7201 | Before | After |
+|---|---|---|
+| Gas for an order, on each of two endpoints | 866,000 | 787,000 |
+| p99 | 14.4 s | 12.7 s |
+| Calls an order | 0.34 | 0.29 |
+
+Seed 7202 went only from 14.9 to 14.0 s, which led to the second cause.
+
+## Distant providers were taken for near ones
+
+Two endpoints within 50 ms are taken for the exchange's own, and keep all checks. Distance is the time of a poll, and an endpoint that pushes its heads is polled once a minute.
+The benchmark makes its providers distant after the cluster has started, as a change of route would. So most executors believed all three to be 0 to 15 ms away for the whole cascade, and the third stood a third idle. On Base something else had them polled within a second or two.
+
+A heavy check now has each near endpoint polled, if its last poll is 5 s and five blocks old. That costs an executor at most one call in 5 s for each such endpoint, and only while it makes heavy checks.
+
+| Seed 640102 | Before | After |
+|---|---|---|
+| The providers' load, nearest first | 98, 95 and 64%; 97, 87 and 60% | 95, 96 and 96% |
+| p99 | 14.6 and 15.8 s | 13.2 s |
+
+**Wrong guess.** I first took the idle provider to lack Nitro's quick blocks. It had most of them.
+**Not chosen.** Going by the time of checks needs no poll, but a heavy check is slow on an own node too.
+
+**Tests.** `TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProviders` and `TestLargeCarriersAreSoonSpreadOverEndpointsThatWereNearAtTheirLastPoll`.
