@@ -55,6 +55,7 @@ The full size ran on a machine of 32 cores, two runs side by side, three times. 
 | 70a418de | 29.5 s | Not run | |
 | The test of earlier calls | 7.0, 8.9 s | 7.7, 8.5, 8.8, 9.5, 10.7, 11.3 s | 1.7 to 6.6 s |
 | No new orders behind a call that needs its recheck; the calls behind the gap go again too | | 4.9, 5.7, 5.8, 6.0, 6.6, 7.5 s | 0.5 to 2.3 s |
+| All the changes | 8.1 s, with the machine's load at about 60 | Not run | |
 
 The rest ran on 9003 alone, with 4 keys and 250 orders a second. That is the same load for each lane, and four cores carry it.
 
@@ -80,13 +81,19 @@ Behind quotas nothing was gained. The part `rented` has 30 orders a second on ea
 | Version 9 before these changes | 11.7, 9.5, 9.7 s |
 | The test of earlier calls and the rule for new orders | 10.6, 13.0, 8.0 s |
 | All the changes, with the calls behind the gap always sent again | 10.8, 11.1, 11.2 s |
+| All the changes | 10.2, 11.7, 9.5 s |
 
 With all three chains, one run took 6.8 s on 70a418de and 9.2 s with all the changes. So the calls behind the gap now go again early only where the quota has room to spare.
 In the lanes that were traced, no call waited for its tag. Their rechecks ran into the quota, and the follower fell two blocks behind. After the lines were out, no new order was signed for 3 s more. Why was not traced.
 
+## Other cases
+
+Each ran once at 500 orders a second, beside the build from before. T4's p99 was 148 ms against 190, at the same calls. T7's was 284 ms against 232, at 12.0 calls an order against 10.9.
+Those calls are probably the early rechecks and resends behind a gap, which are wasted where the pool had kept the calls.
+
 ## What stands in the way
 
-**The target is missed at full size on 9003,** as far as it was measured, and the last two changes were not run at that size. In a trace of it on four cores, checks of 256 calls took 0.3 to 1 s, and the second reorg's lines took 4 to 6 s to go out.
+**The target is missed at full size on 9003,** as far as it was measured, and the changes in the second table were not run at that size. In a trace of it on four cores, checks of 256 calls took 0.3 to 1 s, and the second reorg's lines took 4 to 6 s to go out.
 A call is checked up to three times on two endpoints before it is resent, since its check goes out of date with each block. New orders then wait until blocks have taken most of the backlog.
 
 **Tests.** `TestLapsedCallsDoNotWaitForEarlierOnesThatCannotMendThem` and those in `internal/executor/lane/arrears_test.go` fail without their changes. `TestACallStillWaitsForAnEarlierOneThatBearsOnWhatFails` guards the wait that stays, and the new query is tested on go-ethereum and anvil.
