@@ -38,37 +38,40 @@ type firing struct {
 // passed yields those of a watch's orders whose trigger a reading shows to be true.
 func passed(orders *btree.BTreeG[threshold], reading *wire.Reading) iter.Seq[order.ID] {
 	return func(yield func(order.ID) bool) {
-		word, more := &reading.Value, true
 		least, _ := orders.Min()
 		most, _ := orders.Max()
 		for op := order.Eq; op <= order.Gte; op++ {
 			for _, signed := range []bool{false, true} {
-				// The true thresholds start at the word for these, and at the lowest value for the rest.
-				from := threshold{Bound: wire.Bound{Op: op, Signed: signed}, updated: reading.Updated}
-				if from.class() < least.class() || from.class() > most.class() { // Most watches have one comparison, and each search would wait for memory.
-					continue
-				}
-				if op == order.Eq || op == order.Lt || op == order.Lte {
-					from.Value = *word
-				} else if signed {
-					from.Value.Lsh(uint256.NewInt(1), 255)
-				}
-				orders.Ascend(from, func(t threshold) bool {
-					if t.class() != from.class() {
-						return false
-					}
-					if t.holds(word) {
-						more = yield(t.id)
-						return more
-					}
-					return op == order.Lt || op == order.Ne // They skip the word itself and go on.
-				})
-				if !more {
+				// Most watches have one comparison, and a search for each other would wait for memory.
+				class := threshold{Bound: wire.Bound{Op: op, Signed: signed}, updated: reading.Updated}
+				if least.class() <= class.class() && class.class() <= most.class() && !passedOf(orders, class, &reading.Value, yield) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// passedOf is passed for the class of a threshold with no value. It reports false if yield has.
+func passedOf(orders *btree.BTreeG[threshold], from threshold, word *uint256.Int, yield func(order.ID) bool) bool {
+	// The true thresholds start at the word for these, and at the lowest value for the rest.
+	op, more := from.Op, true
+	if op == order.Eq || op == order.Lt || op == order.Lte {
+		from.Value = *word
+	} else if from.Signed {
+		from.Value.Lsh(uint256.NewInt(1), 255)
+	}
+	orders.Ascend(from, func(t threshold) bool {
+		if t.class() != from.class() {
+			return false
+		}
+		if t.holds(word) {
+			more = yield(t.id)
+			return more
+		}
+		return op == order.Lt || op == order.Ne // They skip the word itself and go on.
+	})
+	return more
 }
 
 // firingsAt returns the bound of an operation, from version 8.
