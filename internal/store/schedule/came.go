@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A lane checks a new order only on a block that is as new. See journal/blocks-since-an-order.md.
@@ -106,13 +105,9 @@ func (s *Scheduler) awaitBlock(t *Ticket) {
 		known.heldFor, known.heldAt, known.anew = s.came(t), s.now.Monotonic, false
 		s.revisions.set(t.order.ID, known, s.now)
 	}
-	if s.leavesToScouts(t) {
-		s.sleep(t, nap{reason: wire.ForBlock, until: s.now.Monotonic + mostEarlyNap, behindScouts: true})
-		return
-	}
 	span := firstEarlyNap
 	if age := s.now.Monotonic - t.checkableSince; age >= leastEarlyNap {
 		span = min(max(age/earlyNapShare, leastEarlyNap), mostEarlyNap)
 	}
-	s.sleep(t, nap{reason: wire.ForBlock, until: s.now.Monotonic + span, keepsTurn: t.order.Spec.Exclusive})
+	s.sleep(t, s.earlyNap(t, span))
 }

@@ -128,6 +128,7 @@ func (r *rig) submit(spec order.Spec) order.ID {
 	r.pass(time.Microsecond)
 	r.change(id, func(o *order.Order) {
 		o.Spec, o.State, o.DueAt, o.Deadline = &spec, order.Queued, r.clock.Wall, spec.ExpiresAt
+		o.AcceptedAt = r.clock.Wall
 	})
 	return id
 }

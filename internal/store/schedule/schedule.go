@@ -126,7 +126,7 @@ func (s *Scheduler) issue(o *order.Order, due time.Duration, rank order.ID) *Tic
 	}
 	if check != nil && check.Doom != nil {
 		s.sentence(t, &doom{Doom: check.Doom, block: check.Block})
-	} else if !s.sleepsSuspended(t) { // In its line it would stand before the orders that may go.
+	} else if !s.sleepsSuspended(t) && !s.joinsTheWait(t) { // In its line it would stand before the orders that may go.
 		s.enter(t, ready)
 	}
 	return t

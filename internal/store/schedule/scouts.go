@@ -1,51 +1,90 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // While a chain's next block is late, every new order comes back as too early. If each asked again after its nap, a busy chain's
 // would take all of the leader's time. So only a few do, and the rest wake once an order gets through. See journal/leader-at-30000.md.
 
-// mostScouts is how many orders of a chain take their own naps.
-const mostScouts = 64
+const (
+	// mostScouts is how many orders of a chain take their own naps. While others wait for them, the first quickScouts ask as often as a new order does.
+	mostScouts, quickScouts = 64, 4
+	// longestScouting is how long the same scouts serve, since they may all have ended.
+	longestScouting = 2 * mostEarlyNap
+)
 
-// scouting is a chain's wait for a block that is as new as its orders. It lasts for mostEarlyNap at most, since its scouts may all have ended.
+// scouting is a chain's wait for a block that is as new as its orders.
 type scouting struct {
-	// since, unless zero, is when the first scout came back.
-	since  time.Duration
-	scouts int
-	// behind are the other orders, some of which may have woken.
+	// since, unless zero, is when the first order came back, and heardAt when the last did.
+	since, heardAt time.Duration
+	scouts         []*Ticket
+	// behind are the other orders, some of which may have woken. The oldest of them came at oldest.
 	behind []*Ticket
+	oldest order.Time
 }
 
-// leavesToScouts reports whether an order that has come too early is to wait for others to get through.
-func (s *Scheduler) leavesToScouts(t *Ticket) bool {
-	w := &t.chain.scouting
-	if w.since == 0 || s.now.Monotonic >= w.since+mostEarlyNap {
+// mayFollowScouts reports whether a ticket's order can afford to.
+func (t *Ticket) mayFollowScouts() bool {
+	return t.priority() != order.Urgent && !t.order.Spec.Exclusive
+}
+
+// earlyNap returns the nap of an order that has come too early, which by itself would last for span.
+func (s *Scheduler) earlyNap(t *Ticket, span time.Duration) nap {
+	w, now := &t.chain.scouting, s.now.Monotonic
+	if w.since == 0 || now >= w.since+longestScouting {
 		s.endScouting(w)
-		w.since = s.now.Monotonic
+		w.since = now
 	}
-	switch {
-	case t.scoutedIn == w.since, t.priority() == order.Urgent, t.order.Spec.Exclusive:
-		return false
-	case w.scouts < mostScouts:
-		w.scouts, t.scoutedIn = w.scouts+1, w.since
-		return false
+	w.heardAt = now
+	switch place := slices.Index(w.scouts, t); {
+	case place >= 0 && place < quickScouts && len(w.behind) > 0:
+		span = firstEarlyNap
+	case place >= 0, !t.mayFollowScouts():
+	case len(w.scouts) < mostScouts:
+		w.scouts = append(w.scouts, t)
+	default:
+		return s.behindScouts(t)
+	}
+	return nap{reason: wire.ForBlock, until: now + span, keepsTurn: t.order.Spec.Exclusive}
+}
+
+func (s *Scheduler) behindScouts(t *Ticket) nap {
+	w := &t.chain.scouting
+	if came := s.came(t); len(w.behind) == 0 || came < w.oldest {
+		w.oldest = came
 	}
 	w.behind = append(w.behind, t)
+	return nap{reason: wire.ForBlock, until: s.now.Monotonic + mostEarlyNap, behindScouts: true}
+}
+
+// needsTheBlock reports whether a lane would ask of an order a block as new as some that wait behind scouts.
+func (s *Scheduler) needsTheBlock(t *Ticket) bool {
+	w, spec := &t.chain.scouting, t.order.Spec
+	return len(w.behind) > 0 && (len(spec.Preconditions) > 0 || spec.Trigger != nil) && !t.guarded() && s.came(t) >= w.oldest
+}
+
+// joinsTheWait sets a new ticket aside without a lane's word, if it would surely come back. That is so once the orders before it
+// have had the time to get through on any lane, and while they still come back.
+func (s *Scheduler) joinsTheWait(t *Ticket) bool {
+	w, now := &t.chain.scouting, s.now.Monotonic
+	patience := leastEarlyNap + t.chain.cycle
+	if !s.needsTheBlock(t) || !t.mayFollowScouts() || now < w.since+patience || now > w.heardAt+patience {
+		return false
+	}
+	s.sleep(t, s.behindScouts(t))
 	return true
 }
 
-// noteThrough takes a ticket that has been signed. A scout shows that the block has come, and so does a new order that could have been one.
+// noteThrough takes a ticket that has been signed. An older order than those that wait shows nothing, unless it is a scout: where
+// blocks always come late, some are signed all the time.
 func (s *Scheduler) noteThrough(t *Ticket) {
-	w, spec := &t.chain.scouting, t.order.Spec
-	if w.since == 0 || t.batch == nil || t.batch.handedAt <= w.since {
-		return
-	}
-	if t.scoutedIn != 0 || len(spec.Preconditions) > 0 && spec.Trigger == nil && !t.guarded() {
+	w := &t.chain.scouting
+	if w.since != 0 && t.batch != nil && t.batch.handedAt > w.since && (s.needsTheBlock(t) || slices.Contains(w.scouts, t)) {
 		s.endScouting(w)
 	}
 }

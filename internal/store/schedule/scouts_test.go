@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -38,7 +39,7 @@ func TestFewOrdersAskForALateBlockAndAllGoOnceItComes(t *testing.T) {
 		r := lateBlockRig(&late, &returned)
 		r.flood("a", orders, conditional)
 		r.signWithin(lateFor)
-		if most := orders*int(1+lateFor/mostEarlyNap) + mostScouts*int(4+lateFor/leastEarlyNap); returned > most {
+		if most := orders*int(1+lateFor/mostEarlyNap) + mostScouts*int(4+lateFor/leastEarlyNap) + quickScouts*int(lateFor/firstEarlyNap); returned > most {
 			t.Errorf("in %v, %d orders were given back %d times, and not up to %d", lateFor, orders, returned, most)
 		}
 		late = false
@@ -50,37 +51,85 @@ func TestFewOrdersAskForALateBlockAndAllGoOnceItComes(t *testing.T) {
 	}
 }
 
-func TestANewOrderThatGetsThroughWakesThoseThatWaitForABlock(t *testing.T) {
+// withoutScouts returns a rig in which so many orders wait for a block that has come, behind scouts that were cancelled.
+func withoutScouts(waiting int) *rig {
 	late, returned := true, 0
 	r := lateBlockRig(&late, &returned)
-	r.flood("a", 500, conditional)
-	r.signWithin(200 * time.Millisecond)
+	r.flood("a", mostScouts+waiting, conditional)
+	r.signWithin(60 * time.Millisecond)
+	for _, scout := range r.queue.scouting.scouts {
+		r.change(scout.order.ID, func(o *order.Order) { o.State, o.Failure = order.Failed, &order.Failure{Reason: order.Cancelled} })
+	}
 	late = false
+	return r
+}
+
+func TestANewOrderThatGetsThroughWakesThoseThatWaitForABlock(t *testing.T) {
+	r := withoutScouts(400)
 	r.flood("unconditional", 1, order.Spec{GasLimit: 1000})
-	if signed := len(r.sign()); signed > 1+mostScouts {
+	if signed := r.signWithin(2 * leastEarlyNap); signed != 1 {
 		t.Errorf("an order that any block will do for let %d go", signed)
 	}
 	r.flood("b", 1, conditional)
-	if signed := len(r.sign()); signed < 500-mostScouts {
+	if signed := len(r.sign()); signed != 401 {
 		t.Errorf("only %d orders went with a new one", signed)
 	}
 }
 
 func TestOrdersDoNotWaitForScoutsThatHaveEnded(t *testing.T) {
-	late, returned := true, 0
-	r := lateBlockRig(&late, &returned)
-	r.flood("a", 500, conditional)
-	r.sign()
-	left := 0
-	for id, ticket := range r.tickets {
-		if ticket.scoutedIn != 0 {
-			r.change(id, func(o *order.Order) { o.State, o.Failure = order.Failed, &order.Failure{Reason: order.Cancelled} })
-		} else {
-			left++
+	r := withoutScouts(400)
+	r.flood("b", 1, conditional)
+	if signed := r.signWithin(mostEarlyNap + r.limits.BatchInterval); signed != 401 {
+		t.Errorf("%d of 401 orders are signed", signed)
+	}
+}
+
+func TestUrgentAndExclusiveOrdersFollowNoScouts(t *testing.T) {
+	for _, edit := range []func(*order.Spec){func(s *order.Spec) { s.Priority = order.Urgent }, func(s *order.Spec) { s.Exclusive = true }} {
+		r, spec := withoutScouts(400), conditional
+		edit(&spec)
+		r.flood("b", 1, spec)
+		if signed := r.sign(); len(signed) == 0 || signed[0].Spec.Key != "{b}0" {
+			t.Errorf("%d orders are signed, and %+v is not the first", len(signed), spec)
 		}
 	}
-	late = false
-	if signed := r.signWithin(mostEarlyNap + r.limits.BatchInterval); signed != left || left == 0 {
-		t.Errorf("%d of %d orders are signed", signed, left)
+}
+
+// Each block comes so late that only the orders from before its own time may rest on it. Lanes take a while over what they sign.
+func TestFewOrdersComeBackWhereAllBlocksComeLate(t *testing.T) {
+	const blockTime, lag, step, perStep, lanesPerStep = 250 * time.Millisecond, 320 * time.Millisecond, 4 * time.Millisecond, 20, 4
+	r := newRig(64)
+	came, returned, signed := map[string]time.Duration{}, 0, 0
+	var longest time.Duration
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if came[spec.Key] >= (r.clock.Monotonic-lag).Truncate(blockTime)+blockTime {
+			returned++
+			return &wire.Verdict{Early: true}
+		}
+		longest = max(longest, r.clock.Monotonic-came[spec.Key])
+		return nil
+	}
+	for range 3 * time.Second / step {
+		r.pass(step)
+		for range perStep {
+			spec := conditional
+			spec.Key = fmt.Sprintf("{%d}", len(came))
+			came[spec.Key] = r.clock.Monotonic
+			r.submit(spec)
+		}
+		r.finishSteps()
+		for i := 0; i < lanesPerStep && len(r.handed) > 0; i++ {
+			work := r.handed[0]
+			r.handed = r.handed[1:]
+			for _, o := range r.play(work) {
+				signed++
+				ln := r.queue.lane(o.Signer)
+				ln.state.Mined = ln.state.Next
+				r.tell(ln, wire.Ready{})
+			}
+		}
+	}
+	if returned > len(came) || longest > lag+80*time.Millisecond || signed < len(came)*8/10 {
+		t.Errorf("of %d orders, %d were signed within %v, and they were given back %d times", len(came), signed, longest, returned)
 	}
 }

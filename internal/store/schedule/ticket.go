@@ -43,8 +43,6 @@ type Ticket struct {
 	// seats are its places in groups, and kept is how long it has kept its tag's turn while asleep.
 	seats []seat
 	kept  time.Duration
-	// scoutedIn, unless zero, is the since of the last scouting in which it asked for a late block.
-	scoutedIn time.Duration
 	// passedAt, unless zero, is the block since which later orders of its tag have passed it from another address. overdue means that this has lasted too long.
 	passedAt uint64
 	overdue  bool
