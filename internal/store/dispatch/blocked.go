@@ -38,6 +38,8 @@ type askedSift struct {
 	number uint64
 	at     time.Duration
 	take   func(*wire.Sifted)
+	// gas is what it takes of the window on gas. A sift of the queue stands in for checks, and takes none.
+	gas float64
 }
 
 // inheritBlocked looks at a few orders, so that a large book does not delay a term's start.
@@ -66,6 +68,7 @@ func (c *chainState) blocked() *blocked.Book {
 // stepSifts does whatever a chain's blocked stops and failing crowds need now.
 func (l *Leader) stepSifts(c *chainState) {
 	l.proposeWake(c)
+	defer func() { c.queue.Sifting(c.sifting.gasOut(l.now.Monotonic, l.cfg.Tuning.MaxCheckAge)) }()
 	l.schedule.ReviewCrowds(c.queue, l.now)
 	if c.holder == nil || c.deferred {
 		return
@@ -109,8 +112,22 @@ func (l *Leader) askSift(c *chainState, ask *wire.Sift, orders []*order.Spec, se
 		}
 	}
 	s.out = slices.DeleteFunc(s.out, func(old askedSift) bool { return l.now.Monotonic-old.at > siftKept })
-	s.out = append(s.out, askedSift{s.asked, l.now.Monotonic, take})
+	asked := askedSift{number: s.asked, at: l.now.Monotonic, take: take}
+	if !ask.OfQueue {
+		asked.gas = c.queue.SiftGas(orders)
+	}
+	s.out = append(s.out, asked)
 	c.holder.Send(&wire.Message{Sift: ask})
+}
+
+// gasOut leaves out a sift that is older than any check may be, since its answer may be lost.
+func (s *sifting) gasOut(now, maxCheckAge time.Duration) (gas float64) {
+	for _, asked := range s.out {
+		if now-asked.at < maxCheckAge {
+			gas += asked.gas
+		}
+	}
+	return gas
 }
 
 func (l *Leader) hearSifted(answer *wire.Sifted) {

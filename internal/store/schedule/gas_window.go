@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // A provider runs only so much gas in a second, and says so only by answering late. Checks that are late are thrown away and made again,
@@ -31,6 +33,8 @@ type gasWindow struct {
 	shards int
 	// out is the gas that the batches in hand take to check, on each endpoint. size is zero until it has been learnt.
 	out, size float64
+	// sifted is the gas of the blocked stops that are being sifted, at the same providers.
+	sifted float64
 	// regains, unless zero, is the size that it had before a pause. It doubles until it is back there, or a batch is slow.
 	regains float64
 	// settled means that a batch has been past its mark.
@@ -68,7 +72,21 @@ func (w *gasWindow) most() float64 {
 	return cmp.Or(w.size, firstGasWindow)
 }
 
-func (w *gasWindow) isFull() bool { return w.out >= w.most() }
+// used returns the part that is taken. Sifts leave half of it to checks, however large they are.
+func (w *gasWindow) used() float64 { return w.out/w.most() + min(w.sifted/w.most(), 0.5) }
+
+func (w *gasWindow) isFull() bool { return w.used() >= 1 }
+
+// SiftGas returns about what a sift of some orders takes.
+func (c *Chain) SiftGas(orders []*order.Spec) (gas float64) {
+	for _, spec := range orders {
+		gas += float64(c.functions.asMember(spec))
+	}
+	return gas
+}
+
+// Sifting takes the SiftGas of all the blocked stops' sifts that are out.
+func (c *Chain) Sifting(gas float64) { c.gasWindow.sifted = gas }
 
 func (w *gasWindow) handed(b *batch) {
 	if b.handedAt-w.timedAt > gasPause { // All of it would reach the providers at once.
@@ -79,7 +97,7 @@ func (w *gasWindow) handed(b *batch) {
 
 // finished takes a batch whose checks took this long, of the limit. One that was quick and signed nothing shows no time.
 func (w *gasWindow) finished(b *batch, took, limit time.Duration) {
-	used := w.out / w.most()
+	used := w.used()
 	if math.IsInf(w.most(), 1) { // Load can make own nodes look distant, and the window then begins above what they have taken.
 		w.size = max(w.size, 2*w.out, firstGasWindow)
 	}

@@ -182,3 +182,18 @@ func TestAfterAPauseTheGasWindowDoublesBackUnlessABatchIsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestSiftsOfBlockedStopsTakeUpToHalfOfTheGasWindow(t *testing.T) {
+	handed := func(sifted int) float64 {
+		r := newGuardedRig(16)
+		r.queue.market.GasLimit = 0 // No block holds them back.
+		r.queue.gasWindow.size, r.queue.gasWindow.timedAt = 4*firstGasWindow, r.clock.Monotonic
+		r.queue.Sifting(r.queue.SiftGas(slices.Repeat([]*order.Spec{&guarded}, sifted)))
+		r.flood("stops", 5000, guarded)
+		r.HandOut(r.queue, r.clock)
+		return r.queue.gasWindow.out / r.queue.gasWindow.most()
+	}
+	if none, some, many := handed(0), handed(500), handed(50_000); none < 0.9 || some > none-0.1 || many > some-0.1 || many < 0.5 {
+		t.Errorf("checks take %.2f of it alone, %.2f beside a sift, and %.2f beside a great one", none, some, many)
+	}
+}
