@@ -24,6 +24,6 @@ That stall in `R9` had a second cause. A late check gives its failures and none 
 **A mistake, on own nodes.** At 30,000 guarded orders a second, batches take over 50 ms now and then, and the window then began to bind at its first size. It now begins at twice what was in hand. `T10 --guard` for 10 s, three times in turn on a quiet machine of 32 cores: a p99 of 280, 335 and 12,049 ms before that, and 203, 218 and 220 ms after.
 The window may not be the cause of that worst run. In an earlier series, the build before any window gave 188, 7,979 and 11,882 ms, and the first window 268, 289 and 3,190. Those collapses were not traced. `T2 --guard` was 296 to 388 ms without the window, and 324 to 407 ms with the first.
 
-[Later changes](gas-of-a-check.md) keep other orders from passing it with urgent ones, and reopen it sooner after a pause.
+[Later changes](gas-of-a-check.md) keep other orders from passing it with urgent ones, and reopen it sooner after a pause. [Each batch now has a mark of its own.](a-mark-for-each-batch.md)
 
 **Calls.** The leader now charges a carrier to the quotas as it does a plain order, at what the lanes' checks have lately cost.

@@ -147,7 +147,7 @@ type Work struct {
 	Carriers []int
 	// Version is the shard's. Leaders of version 6 leave it zero.
 	Version uint8
-	// Deal counts the chain's batches of carriers that are not urgent. It chooses their endpoints, so that each gets an even part of the gas.
+	// Deal counts the chain's batches of carriers. It chooses their endpoints, so that each gets an even part of the gas. Zero leaves that to the lane.
 	Deal uint64
 	// Widest, unless zero, is the most gas that its members' wide limits may give a carrier. Leaders of version 8 leave it zero.
 	Widest uint64

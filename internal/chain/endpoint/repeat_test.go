@@ -27,7 +27,7 @@ func TestALargeCarrierIsNotRepeatedAtProvidersThatAreOnlyBusyAndStillOutlastsOne
 	counting := func(uint64) byte { asked++; return 1 }
 	r := newRig(t, &node{trip: 30 * ms, price: counting}, &node{trip: 70 * ms, price: counting}, &node{trip: 80 * ms, price: counting})
 	carrier := probe
-	carrier.Carrier, carrier.Call.Data = true, make([]byte, largeCarrier)
+	carrier.Carrier, carrier.Call.Data, carrier.Deal = true, make([]byte, largeCarrier), 3
 	r.nextBlock()
 	r.pass(90 * ms)
 	for stalled := range 3 {

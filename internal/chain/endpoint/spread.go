@@ -27,7 +27,7 @@ func (s *Set) confirmNear(now time.Time) {
 // choose returns two of some endpoints, which are in the order of richerFirst. Two that are near are the exchange's own, and keep all.
 func (p *Part) choose(ready panel, now time.Time) panel {
 	large := p.largeCarrier()
-	if large == nil {
+	if large == nil || large.Deal == 0 {
 		return ready[:2]
 	}
 	if p.set.confirmNear(now); max(ready[0].roundTrip(), ready[1].roundTrip()) <= near {

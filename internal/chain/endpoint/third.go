@@ -18,12 +18,17 @@ func (p *Part) hastenThird(first *Try) {
 	if len(p.spared) == 0 || !slices.ContainsFunc(p.reading.queries, func(q chain.Query) bool { return q.Carrier }) {
 		return
 	}
-	if p.ran > near/2 && first.ended.Sub(p.began) > p.limit/3 { // The providers are busy, and it would add much to that.
+	prompt := first.ended.Sub(p.began) <= p.limit/3
+	if !prompt && p.ran > near/2 { // The providers are busy, and it would add much to that.
 		return
 	}
 	var awaited time.Duration // When the other should have answered.
 	for _, t := range p.tries {
-		if t.running && !t.sample {
+		switch {
+		case !t.running || t.sample:
+		case prompt:
+			awaited = max(awaited, t.roundTrip()+p.ran)
+		default:
 			awaited = max(awaited, t.roundTrip()+p.ran, t.pace(Queries))
 		}
 	}

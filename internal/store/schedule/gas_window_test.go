@@ -20,6 +20,8 @@ type providers struct {
 	// each is a batch's gas. One in every stallsEvery gets no answer.
 	each        float64
 	stallsEvery int
+	// hidden is how long a queue they work off without any wait.
+	hidden time.Duration
 	// urgent means that the first lane also checks ten single orders a second, which do not queue.
 	urgent bool
 	// silent means that lanes do not say how long a batch ran.
@@ -50,7 +52,7 @@ func (p providers) provide(span time.Duration) (prompt float64, late int) {
 		}
 		for ; !w.isFull() && len(out) < 64; count++ {
 			busyUntil = max(busyUntil, now) + timeFor(p.all)
-			b := &batch{handedAt: now, simulated: p.each, tickets: []*Ticket{{state: gone}}, ran: max(busyUntil-now, timeFor(cmp.Or(p.one, p.all)))}
+			b := &batch{handedAt: now, simulated: p.each, tickets: []*Ticket{{state: gone}}, ran: max(busyUntil-now-p.hidden, timeFor(cmp.Or(p.one, p.all)))}
 			if b.took = b.ran + p.away[count%len(p.away)]; b.took > limit || p.stallsEvery != 0 && count%p.stallsEvery == 0 {
 				b.took, b.ran = 0, 0
 			} else if busyUntil <= time.Hour+span {
@@ -114,13 +116,18 @@ func TestANewLeadersGasWindowOpensToWhatItsFirstChecksShow(t *testing.T) {
 	}
 }
 
-func TestAnUrgentBatchTakesNoTurnAtTheEndpoints(t *testing.T) {
-	r := newGuardedRig(8)
+func TestOnlyAFewUrgentOrdersTakeNoTurnAtTheEndpoints(t *testing.T) {
 	urgent := guarded
 	urgent.Priority = order.Urgent
-	r.flood("urgent", 1, urgent)
-	if r.HandOut(r.queue, r.clock); len(r.handed) != 1 || r.handed[0].Deal != 0 {
-		t.Errorf("it handed out %+v", r.handed)
+	for count, deals := range map[int][]uint64{1: {0}, 5000: {1, 2, 3}} {
+		r := newGuardedRig(8)
+		r.flood("urgent", count, urgent)
+		r.HandOut(r.queue, r.clock)
+		for i, deal := range deals {
+			if r.handed[i].Deal != deal {
+				t.Errorf("of %d orders, batch %d has the deal %d", count, i, r.handed[i].Deal)
+			}
+		}
 	}
 }
 
@@ -195,5 +202,14 @@ func TestSiftsOfBlockedStopsTakeUpToHalfOfTheGasWindow(t *testing.T) {
 	}
 	if none, some, many := handed(0), handed(500), handed(50_000); none < 0.9 || some > none-0.1 || many > some-0.1 || many < 0.5 {
 		t.Errorf("checks take %.2f of it alone, %.2f beside a sift, and %.2f beside a great one", none, some, many)
+	}
+}
+
+func TestTheGasWindowDoesNotSwingAtProvidersThatHideAShortQueue(t *testing.T) {
+	for _, each := range []float64{30e6, 43e6} {
+		p := providers{all: 500e6, away: []time.Duration{255 * time.Millisecond}, each: each, hidden: 100 * time.Millisecond}
+		if prompt, late := p.provide(20 * time.Second); prompt < 0.97 || late > 2 {
+			t.Errorf("with batches of %.0f, %.0f%% of their gas was checked in time, and %d were late", each, 100*prompt, late)
+		}
 	}
 }

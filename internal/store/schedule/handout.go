@@ -319,11 +319,8 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	ln.noteOverlap(b)
 	c.charge(b)
 	c.vanguard.handed(b)
-	if len(b.carriers) > 0 && b.slow { // An urgent batch has little gas, and would take the turn of one that has much.
-		c.carrying.dealt++
-	}
 	s.host.Hand(&wire.Work{
-		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Deal: c.carrying.dealt,
+		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Deal: c.deal(b),
 		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers, Version: s.ledger.Version(), Widest: c.widest(s.now.Monotonic),
 	})
 	return b
