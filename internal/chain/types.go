@@ -131,8 +131,6 @@ type Query struct {
 	ViewGas uint32
 	// Series is what Simulate runs.
 	Series *Series
-	// Prelude is what a Mendable runs.
-	Prelude *Prelude
 	// Accounts are those of a Fingerprint.
 	Accounts []common.Address
 	// Append names bytes that are to follow Call.Data, or what a Fetch asks for. Only Complete acts on it.
@@ -169,7 +167,7 @@ const WindowWords = 64
 
 // Simulates reports whether the query runs an order's own call.
 func (q *Query) Simulates() bool {
-	return q.Kind == Estimate || q.Kind == Simulate || q.Kind == Mendable || q.Kind == Call && q.From != (common.Address{})
+	return q.Kind == Estimate || q.Kind == Simulate || q.Kind == Call && q.From != (common.Address{})
 }
 
 // QueryKind is what a Query asks.
@@ -195,8 +193,6 @@ const (
 	Fetch
 	// Codeless answers in Number: 1 if Call.To has no code, and otherwise 0. Data is then the hash of the code.
 	Codeless
-	// Mendable answers in Number: 0 if the calls of Prelude leave Call's failure just as it is, and otherwise 1. See Prelude.MayMend.
-	Mendable
 )
 
 // NoCodeAt says what follows from a contract's having no code.

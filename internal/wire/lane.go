@@ -117,8 +117,6 @@ type Verdict struct {
 	LeastGas, LeastPrice uint64
 	// Reached is unused from version 8, and keeps its place.
 	Reached uint64
-	// WantsEarlier asks for the calls that put a signed order among Progress.Behind.
-	WantsEarlier bool
 }
 
 // Unaffordable is the detail of a verdict that only its lane's balance has caused.

@@ -3,12 +3,10 @@ package wire
 import (
 	"time"
 
-	"github.com/ethereum/go-ethereum/common"
-
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-//msgp:vartuple Progress Size Stall Replaced EarlierCalls EarlierCall
+//msgp:vartuple Progress Size Stall Replaced
 
 // Progress is what a lane's holder needs to know of the blocks and of the other lanes. It comes with each
 // block while the lane has unmined slots.
@@ -47,22 +45,6 @@ type Progress struct {
 	BackAt order.Time
 	// Wall is as in a Stamp. Only a new holder is told.
 	Wall order.Time
-	// Earlier answers a Verdict's WantsEarlier. Such a list has every call for as long as Reopenings stays the same.
-	Earlier    []EarlierCalls
-	Reopenings uint64
-}
-
-// EarlierCalls are those that put a slot among Progress.Behind, in the order of their first checks.
-type EarlierCalls struct {
-	Nonce order.Nonce
-	Calls []EarlierCall
-}
-
-// EarlierCall is a call as it was signed, without its signature.
-type EarlierCall struct {
-	From common.Address
-	Call order.Call
-	Gas  uint64
 }
 
 // NoteMined takes account of an order that is in a block.

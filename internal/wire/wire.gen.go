@@ -3615,202 +3615,6 @@ func (z *Due) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *EarlierCall) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = (*packedAddress)(&z.From).MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	o, err = z.Call.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Call")
-		return
-	}
-	o = msgp.AppendUint64(o, z.Gas)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *EarlierCall) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = (*packedAddress)(&z.From).UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "From")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		bts, err = z.Call.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Call")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Gas, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Gas")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *EarlierCall) Msgsize() (s int) {
-	s = 1 + (*packedAddress)(&z.From).Msgsize() + z.Call.Msgsize() + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *EarlierCalls) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o, err = z.Nonce.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Nonce")
-		return
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Calls)))
-	for za0001 := range z.Calls {
-		// array header, size 3
-		o = append(o, 0x93)
-		o, err = (*packedAddress)(&z.Calls[za0001].From).MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Calls", za0001, "From")
-			return
-		}
-		o, err = z.Calls[za0001].Call.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Calls", za0001, "Call")
-			return
-		}
-		o = msgp.AppendUint64(o, z.Calls[za0001].Gas)
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *EarlierCalls) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		bts, err = z.Nonce.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Nonce")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Calls")
-			return
-		}
-		if zb0002 > z120873c7limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Calls) >= int(zb0002) {
-			z.Calls = (z.Calls)[:zb0002]
-		} else {
-			z.Calls = make([]EarlierCall, zb0002)
-		}
-		for za0001 := range z.Calls {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Calls", za0001)
-				return
-			}
-			for zb0003 > 0 {
-				bts, err = (*packedAddress)(&z.Calls[za0001].From).UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Calls", za0001, "From")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				bts, err = z.Calls[za0001].Call.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Calls", za0001, "Call")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Calls[za0001].Gas, bts, err = msgp.ReadUint64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Calls", za0001, "Gas")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *EarlierCalls) Msgsize() (s int) {
-	s = 1 + z.Nonce.Msgsize() + msgp.ArrayHeaderSize
-	for za0001 := range z.Calls {
-		s += 1 + (*packedAddress)(&z.Calls[za0001].From).Msgsize() + z.Calls[za0001].Call.Msgsize() + msgp.Uint64Size
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z Events) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -10778,8 +10582,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 20
-	o = append(o, 0xdc, 0x0, 0x14)
+	// array header, size 18
+	o = append(o, 0xdc, 0x0, 0x12)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -10878,33 +10682,6 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Wall")
 		return
 	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier)))
-	for za0008 := range z.Earlier {
-		// array header, size 2
-		o = append(o, 0x92)
-		o, err = z.Earlier[za0008].Nonce.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Earlier", za0008, "Nonce")
-			return
-		}
-		o = msgp.AppendArrayHeader(o, uint32(len(z.Earlier[za0008].Calls)))
-		for za0009 := range z.Earlier[za0008].Calls {
-			// array header, size 3
-			o = append(o, 0x93)
-			o, err = (*packedAddress)(&z.Earlier[za0008].Calls[za0009].From).MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Earlier", za0008, "Calls", za0009, "From")
-				return
-			}
-			o, err = z.Earlier[za0008].Calls[za0009].Call.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Earlier", za0008, "Calls", za0009, "Call")
-				return
-			}
-			o = msgp.AppendUint64(o, z.Earlier[za0008].Calls[za0009].Gas)
-		}
-	}
-	o = msgp.AppendUint64(o, z.Reopenings)
 	return
 }
 
@@ -11235,116 +11012,6 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0010 uint32
-		zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Earlier")
-			return
-		}
-		if zb0010 > z120873c7limitArrays {
-			err = msgp.ErrLimitExceeded
-			return
-		}
-		if cap(z.Earlier) >= int(zb0010) {
-			z.Earlier = (z.Earlier)[:zb0010]
-		} else {
-			z.Earlier = make([]EarlierCalls, zb0010)
-		}
-		for za0008 := range z.Earlier {
-			var zb0011 uint32
-			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Earlier", za0008)
-				return
-			}
-			for zb0011 > 0 {
-				bts, err = z.Earlier[za0008].Nonce.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Earlier", za0008, "Nonce")
-					return
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				var zb0012 uint32
-				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Earlier", za0008, "Calls")
-					return
-				}
-				if zb0012 > z120873c7limitArrays {
-					err = msgp.ErrLimitExceeded
-					return
-				}
-				if cap(z.Earlier[za0008].Calls) >= int(zb0012) {
-					z.Earlier[za0008].Calls = (z.Earlier[za0008].Calls)[:zb0012]
-				} else {
-					z.Earlier[za0008].Calls = make([]EarlierCall, zb0012)
-				}
-				for za0009 := range z.Earlier[za0008].Calls {
-					var zb0013 uint32
-					zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
-					if err != nil {
-						err = msgp.WrapError(err, "Earlier", za0008, "Calls", za0009)
-						return
-					}
-					for zb0013 > 0 {
-						bts, err = (*packedAddress)(&z.Earlier[za0008].Calls[za0009].From).UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Earlier", za0008, "Calls", za0009, "From")
-							return
-						}
-						if zb0013--; zb0013 == 0 {
-							break
-						}
-						bts, err = z.Earlier[za0008].Calls[za0009].Call.UnmarshalMsg(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Earlier", za0008, "Calls", za0009, "Call")
-							return
-						}
-						if zb0013--; zb0013 == 0 {
-							break
-						}
-						z.Earlier[za0008].Calls[za0009].Gas, bts, err = msgp.ReadUint64Bytes(bts)
-						if err != nil {
-							err = msgp.WrapError(err, "Earlier", za0008, "Calls", za0009, "Gas")
-							return
-						}
-						if zb0013--; zb0013 == 0 {
-							break
-						}
-						for ; zb0013 > 0; zb0013-- {
-							bts, err = msgp.Skip(bts)
-							if err != nil {
-								err = msgp.WrapError(err)
-								return
-							}
-						}
-					}
-				}
-				if zb0011--; zb0011 == 0 {
-					break
-				}
-				for ; zb0011 > 0; zb0011-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Reopenings, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Reopenings")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11395,14 +11062,7 @@ func (z *Progress) Msgsize() (s int) {
 	for za0005 := range z.Vacant {
 		s += z.Vacant[za0005].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + z.BackAt.Msgsize() + z.Wall.Msgsize() + msgp.ArrayHeaderSize
-	for za0008 := range z.Earlier {
-		s += 1 + z.Earlier[za0008].Nonce.Msgsize() + msgp.ArrayHeaderSize
-		for za0009 := range z.Earlier[za0008].Calls {
-			s += 1 + (*packedAddress)(&z.Earlier[za0008].Calls[za0009].From).Msgsize() + z.Earlier[za0008].Calls[za0009].Call.Msgsize() + msgp.Uint64Size
-		}
-	}
-	s += msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + z.BackAt.Msgsize() + z.Wall.Msgsize()
 	return
 }
 
@@ -20023,8 +19683,8 @@ func (z *Use) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 27
-	o = append(o, 0xdc, 0x0, 0x1b)
+	// array header, size 26
+	o = append(o, 0xdc, 0x0, 0x1a)
 	o, err = z.Order.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Order")
@@ -20059,7 +19719,6 @@ func (z *Verdict) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.LeastGas)
 	o = msgp.AppendUint64(o, z.LeastPrice)
 	o = msgp.AppendUint64(o, z.Reached)
-	o = msgp.AppendBool(o, z.WantsEarlier)
 	return
 }
 
@@ -20284,14 +19943,6 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.WantsEarlier, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "WantsEarlier")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -20306,7 +19957,7 @@ func (z *Verdict) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Verdict) Msgsize() (s int) {
-	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 3 + z.Order.Msgsize() + z.Failure.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint8Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.DurationSize + msgp.DurationSize + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.IntSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 

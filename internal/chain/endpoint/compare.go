@@ -94,12 +94,12 @@ func agreedReason(votes []vote[*chain.Answer]) (detail, data string) {
 	return reasonsDiffer, ""
 }
 
-// takeWorse gives an answer the higher of two estimates or of two Mendable numbers, or has each of its runs fail if it does in either
+// takeWorse gives an answer the higher of two estimates, or has each of its runs fail if it does in either
 // and use the most gas that it does in either. Clients imagine a coming block differently.
 func takeWorse(q *chain.Query, a, other *chain.Answer) {
 	switch {
 	case a.Status != chain.Answered || other.Status != chain.Answered:
-	case (q.Kind == chain.Estimate || q.Kind == chain.Mendable) && other.Number.Gt(&a.Number):
+	case q.Kind == chain.Estimate && other.Number.Gt(&a.Number):
 		a.Number = other.Number
 	case q.Kind == chain.Estimate && other.Number.Lt(&a.Lowest):
 		a.Lowest = other.Number

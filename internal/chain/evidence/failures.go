@@ -101,17 +101,6 @@ func partOf(failure *order.Failure) (p part) {
 	return p
 }
 
-// SamePart reports whether two failures are of the same precondition, or both of the trigger or of the call.
-func SamePart(a, b *order.Failure) bool { return partOf(a) == partOf(b) }
-
-// FailedPrecondition returns the precondition that a failure is of, or nil.
-func FailedPrecondition(spec *order.Spec, failure *order.Failure) *order.Condition {
-	if p := int(partOf(failure)); p < len(spec.Preconditions) {
-		return &spec.Preconditions[p]
-	}
-	return nil
-}
-
 // runOf notes a failure, which shows that the parts before it held, and returns the run that it belongs to.
 func (f *Failures) runOf(v *wire.Verdict, began time.Duration) run {
 	failed := partOf(&v.Failure)

@@ -53,7 +53,7 @@ var (
 // canaryFor returns the canary that must go with a kind of query, if any.
 func canaryFor(kind chain.QueryKind) (canary, bool) {
 	switch kind {
-	case chain.Call, chain.Simulate, chain.Mendable, chain.SlotPrice:
+	case chain.Call, chain.Simulate, chain.SlotPrice:
 		return hashCanary, true
 	case chain.Estimate:
 		return failingCanary, true

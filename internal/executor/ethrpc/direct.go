@@ -65,7 +65,7 @@ func judgeOverrides(a *chain.Answer, at order.BlockRef) (evidence string, err er
 }
 
 func hasOverrides(q *chain.Query) bool {
-	return isCondition(q) || needsSimulateV1(q) || q.Kind == chain.Fingerprint
+	return isCondition(q) || isSimulation(q) || q.Kind == chain.Fingerprint
 }
 
 // queryWithOverrides is query, but a request that holds conditions also proves that the endpoint obeys state overrides.

@@ -36,8 +36,6 @@ func (r *request) query(q *chain.Query, at order.BlockRef, in dialect) {
 		r.method("eth_maxPriorityFeePerGas")
 	case chain.Simulate:
 		r.series(q.Series, at, in.validatesRuns)
-	case chain.Mendable:
-		r.mendable(q, at)
 	case chain.Codeless:
 		r.method("eth_getCode").hex(q.Call.To[:]).pin(at.Hash)
 	case chain.SlotPrice:
@@ -63,7 +61,7 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 	switch {
 	case refused != nil:
 		*a = chain.Answer{Detail: refused.reason(), RevertData: refused.wholeData()}
-		if a.Status, a.Limit = refused.meaning(q); needsSimulateV1(q) && a.Limit == 0 && refused.limit() == nil {
+		if a.Status, a.Limit = refused.meaning(q); q.Kind == chain.Simulate && a.Limit == 0 && refused.limit() == nil {
 			a.Limit = chain.BadSeries
 			return nil // The endpoint is not at fault.
 		} else if q.Kind == chain.Fingerprint && refused.limit() == nil {
@@ -90,16 +88,12 @@ func decodeAnswer(a *chain.Answer, q *chain.Query, result *fastjson.Value, refus
 		if errors.Is(d.err, errGasCut) { // No trial can be made there, which is no fault.
 			*a, d.err = chain.Answer{Limit: chain.NoMethod, Detail: d.err.Error()}, nil
 		}
-	case q.Kind == chain.Mendable:
-		if *a = (chain.Answer{Status: chain.Answered}); q.Prelude.MayMend(d.outcomes(result, q.Prelude)) {
-			a.Number.SetOne()
-		}
 	default:
 		*a = chain.Answer{Status: chain.Answered, Number: d.amount(result)}
 	}
 	if d.err != nil {
 		*a = (chain.Answer{Detail: d.err.Error()})
-		if needsSimulateV1(q) {
+		if q.Kind == chain.Simulate {
 			a.Limit = chain.BadSeries
 		}
 	}

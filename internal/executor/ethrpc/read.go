@@ -177,8 +177,8 @@ func (c *Client) query(ctx context.Context, e *remote, at order.BlockRef, querie
 	case hidBaseFee && !spoken.validatesRuns:
 		e.validatesRuns.Store(true)
 		return c.query(ctx, e, at, queries, canaries)
-	case !replied && forbidden(err) && slices.ContainsFunc(queries, needsSimulateV1):
-		return c.queryWithout(ctx, e, at, queries, canaries, needsSimulateV1, "the endpoint refuses to run a call in a coming block")
+	case !replied && forbidden(err) && slices.ContainsFunc(queries, isSimulation):
+		return c.queryWithout(ctx, e, at, queries, canaries, isSimulation, "the endpoint refuses to run a call in a coming block")
 	case errors.Is(failedTest, errNoOverrides): // The conditions' own refusals may have come first.
 		return make([]chain.Answer, len(queries)), failedTest
 	case slices.ContainsFunc(canaries, func(k canary) bool { return !passed[k] }):

@@ -139,7 +139,7 @@ func (r *refusal) allowance() (gas uint64) {
 // meaning translates the refusal of a query.
 func (r *refusal) meaning(q *chain.Query) (chain.Status, chain.Limit) {
 	switch runs := q.Kind == chain.Call || q.Kind == chain.Estimate; {
-	case r.code == codeNoMethod, (needsSimulateV1(q) || q.Kind == chain.Tip) && r.says("method") && r.code != codeInternal && r.limit() == nil:
+	case r.code == codeNoMethod, (q.Kind == chain.Simulate || q.Kind == chain.Tip) && r.says("method") && r.code != codeInternal && r.limit() == nil:
 		return chain.Unknown, chain.NoMethod
 	case runs && r.reverted(), q.Kind == chain.Estimate && r.allowance() >= cmp.Or(q.Gas, params.MaxTxGas):
 		return chain.Reverted, 0

@@ -179,8 +179,7 @@ func (l *Lane) verdictOn(item *wire.Item, result *check.Result, head *chain.Head
 // weigh takes a signed order's failed check, which began at a time. Until it counts, the call is neither sent nor stopped.
 // excuse, unless nil, is then the reason for its no-op.
 func (l *Lane) weigh(s *openSlot, result *check.Result, excuse *order.Failure, head *chain.Head, began time.Duration) {
-	if l.awaitsTag(s, &result.Failure) {
-		l.doubtTag(s, result, head, began)
+	if l.behind(s) {
 		s.failures, s.AwaitedTag = evidence.Failures{}, s.Order.Spec.Append == nil // Appended bytes would only grow older.
 		l.putOff(s, head, "an earlier call of its tag is not mined, and "+result.Failure.Detail)
 		return

@@ -134,7 +134,6 @@ type Lane struct {
 	repair                       repair
 	broadcast                    broadcast
 	crossChecks, slotCrossChecks crossChecks
-	mending                      mending
 	fence                        fence
 	// sendPing and checkPing tell an outage from a call's own trouble.
 	sendPing, checkPing ping
@@ -166,8 +165,6 @@ type openSlot struct {
 	// lapse is a failed check that counts, on the block lapsedAt, which the store has yet to follow.
 	lapse    *order.Failure
 	lapsedAt uint64
-	// tagWait is set while its check fails behind earlier calls of its tag.
-	tagWait *tagWait
 	// noopAt puts off a no-op that signers have refused, and restUntil the next check. waitsPast does that until
 	// another block, or until wasBehind is out of date.
 	noopAt, restUntil time.Duration
@@ -217,7 +214,6 @@ func (l *Lane) Step(now time.Duration) time.Duration {
 	l.fence.step(l)
 	l.stepGuard()
 	l.stepIntake()
-	l.stepMending()
 	l.stepCrossChecks(&l.slotCrossChecks)
 	l.stepCrossChecks(&l.crossChecks)
 	switch {
@@ -293,7 +289,6 @@ func (l *Lane) State(m *wire.LaneState, now time.Duration) {
 	if m.Progress != nil {
 		l.forgetDisplacements(m.Progress.Stranded)
 		l.view.Progress = *m.Progress
-		l.noteEarlier(m.Progress)
 		if m.Progress.Previous != nil {
 			l.line.Mined(m.Progress.Previous)
 		}
@@ -374,10 +369,6 @@ func (l *Lane) Answered(id uint64, answers []chain.Answer, now time.Duration) {
 	}
 	if id == l.agreement.id {
 		l.agreed(answers)
-		return
-	}
-	if id == l.mending.id {
-		l.mendingTried(answers)
 		return
 	}
 	l.noteMarkPrice(id, answers)

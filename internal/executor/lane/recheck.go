@@ -214,7 +214,7 @@ func (l *Lane) judgeRecheck(j *job, c repairCase, result check.Result) (passed b
 	case !result.Passed:
 		return false
 	}
-	if s.failures, s.tagWait = (evidence.Failures{}), nil; s.Barred != nil && s.Barred.Reason == order.Delayed {
+	if s.failures = (evidence.Failures{}); s.Barred != nil && s.Barred.Reason == order.Delayed {
 		s.Barred = nil
 	}
 	return true

@@ -264,7 +264,7 @@ func (l *Lane) settleLapse(s *openSlot) {
 	if s.lapse == nil || l.view.Cursor < s.lapsedAt {
 		return
 	}
-	if !l.awaitsTag(s, s.lapse) {
+	if !l.behind(s) {
 		s.Lapsed = s.lapse
 	}
 	s.lapse, s.failures = nil, evidence.Failures{}

@@ -30,6 +30,8 @@ const (
 	anyPrice  = -128
 	// onlyFlat, in place of a price, makes a trade that reverts once another has added to its position.
 	onlyFlat = -127
+	// unlessNegative, in place of a price, makes a trade that succeeds without a fill while the price is negative.
+	unlessNegative = -126
 	// whileOpen, in place of a position, makes a read of the price that reverts while that is negative.
 	whileOpen = positions
 	plainGas  = 21_000
@@ -53,7 +55,7 @@ func (m *market) execute(call order.Call, gas uint64, inBlock bool) (result int6
 		return m.positions[position], true
 	case function == broken, function == trap && inBlock, m.price < floor, floor == onlyFlat && m.positions[position] != 0, gas != 0 && gas < tradeGas:
 		return 0, false
-	case inBlock:
+	case inBlock && (floor != unlessNegative || m.price >= 0):
 		m.positions[position]++
 	}
 	return 0, true

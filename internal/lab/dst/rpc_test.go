@@ -222,8 +222,6 @@ func (c *modelChain) answer(b *block, q *chain.Query) chain.Answer {
 			return chain.Answer{Status: chain.Answered, Data: guardCodeHash}
 		}
 		number = 0
-	case chain.Mendable:
-		number = b.mendable(q)
 	case chain.Tip:
 		number = c.suggestedTip
 	case chain.Call, chain.Estimate:

@@ -17,10 +17,6 @@ type progress struct {
 	// first check. It is as of the block earliestAt.
 	earliest   map[order.TagHash]uint64
 	earliestAt order.BlockRef
-	// reopenings counts the times that a call which was mined or stopped has come to wait again.
-	reopenings uint64
-	// wanted has the orders whose holders have asked for their earlier calls.
-	wanted map[order.LaneID][]order.ID
 }
 
 func (p *progress) note(o *order.Order) {
@@ -66,7 +62,6 @@ func outlineOf(o *order.Order) (slot outline) {
 func (l *Leader) outlinesUntil(ln *laneState, end order.Nonce) []outline {
 	if mined := ln.state.Mined; mined < ln.outlinedFrom {
 		ln.outlines, ln.outlinedFrom = nil, mined
-		ln.chain.progress.reopenings++
 	} else {
 		ln.outlines, ln.outlinedFrom = ln.outlines[min(mined-ln.outlinedFrom, order.Nonce(len(ln.outlines))):], mined
 	}
@@ -79,9 +74,6 @@ func (l *Leader) outlinesUntil(ln *laneState, end order.Nonce) []outline {
 // outline notes a new version of the order in an unmined slot.
 func (l *Leader) outline(ln *laneState, o *order.Order) {
 	if i := int(o.Nonce - ln.state.Mined); i < len(l.outlinesUntil(ln, o.Nonce)) {
-		if ln.outlines[i].stopped && o.Failure == nil {
-			ln.chain.progress.reopenings++
-		}
 		ln.outlines[i] = outlineOf(o)
 	} else {
 		ln.outlines = append(ln.outlines, outlineOf(o))
@@ -138,7 +130,5 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 			p.Behind = append(p.Behind, nonce)
 		}
 	}
-	p.Earlier = l.earlierCalls(ln)
-	p.Reopenings = c.progress.reopenings
 	return p
 }

@@ -53,7 +53,6 @@ func (l *Leader) ready(s *session, r *wire.Ready) {
 	if ln := l.lanes[r.Lane]; ln != nil && ln.holder == s && ln.state.Epoch == r.Epoch {
 		l.schedule.Ready(ln.queue, r, l.now)
 		l.noteUnfedSlots(ln, r.Findings)
-		l.noteWanted(ln, r.Findings)
 		ln.chain.hearChecksAside(r.Findings)
 		if swamped := l.swamped(s, &ln.lease); ln.unread > 0 && !ln.granting {
 			ln.settleUnread()
