@@ -2,6 +2,8 @@
 
 **Problem.** A reorg forgets signed calls, and a fifth of them have preconditions that have since turned false. Each of those needs a no-op before anything behind it can run. Sound orders were measured from outside to wait 11 to 123 s. The target is 2.2 s.
 
+**The target is missed.** The change that gained most, a test of the earlier calls of a tag, [was a weaker check, and is undone](bug-1000-an-exit-loses-its-entry.md). [What is left](#without-the-test-of-earlier-calls) gains less.
+
 That load's script was not to be had, so the case `lapse` rebuilds it from its description, on the three default chains. Its clock is a price that is set at the start of each block.
 The figure is the p99 of the sound orders' ready wait. Unless it says otherwise, a figure is one run on four cores of a shared, busy machine.
 
@@ -32,7 +34,7 @@ I had expected no-ops to be signed a few at a time. They already went 256 at onc
 | Give the no-op at once, and let the order try again | Not built. An exit that only needs its entry would wait for finality, or fail if it has `once`. |
 | Wait only for calls that had been mined before its check | Not built. It takes out only the layers that one inclusion spans. |
 | Run the earlier calls, and see whether the check then passes | Not built. Only some of them may be mined. A lapsed sale could hide that the purchase after it mends the check. |
-| **Run them, and see whether the failure changes at all** | Chosen. |
+| Run them, and see whether the failure changes at all | Built in a2f0bd2e, and undone. The rest of this section describes it. |
 
 The holder asks the leader for the earlier calls. One `eth_simulateV1` runs what failed, and runs it again after each of them. The failure stops waiting only if two endpoints show that every earlier call succeeds, and that the failure's result is the same to the byte throughout.
 That holds for that one precondition, or for the call, until a reorg reopens another slot. The failure must still repeat on a later block, as any other does. Nothing changes in the ledger.
@@ -91,9 +93,21 @@ In the lanes that were traced, no call waited for its tag. Their rechecks ran in
 Each ran once at 500 orders a second, beside the build from before. T4's p99 was 148 ms against 190, at the same calls. T7's was 284 ms against 232, at 12.0 calls an order against 10.9.
 Those calls are probably the early rechecks and resends behind a gap, which are wasted where the pool had kept the calls.
 
+## Without the test of earlier calls
+
+Every figure above but those of 70a418de, and of version 9 before these changes, has that test. These have only the other changes: `--rate 750 --keys 4 --shape small`, in turn, with the machine's load at about 55.
+
+| Seeds 2 and 3 | 9003 | The two quick chains |
+|---|---|---|
+| daa4a8d3 | 25.8, 22.8 s | 0.2 to 0.6 s |
+| Now | 15.0, 20.4 s | 0.1 to 0.3 s |
+
 ## What stands in the way
 
-**The target is missed at full size on 9003,** as far as it was measured, and the changes in the second table were not run at that size. In a trace of it on four cores, checks of 256 calls took 0.3 to 1 s, and the second reorg's lines took 4 to 6 s to go out.
-A call is checked up to three times on two endpoints before it is resent, since its check goes out of date with each block. New orders then wait until blocks have taken most of the backlog.
+**A call that fails must wait for the earlier calls of its tag,** since only their mining shows whether they mend it. After a reorg those waits form a chain across the lanes, and each link takes two checks and an inclusion: three to five of 9003's blocks.
+With the wait cut out, the same load for each lane took 1.7 s. So the wait is nearly all of the miss. Guarded orders do not have it.
+A client could declare that a precondition depends on no other order, but that is a new field. A no-op at once, with a new try, would fail orders with `once`.
 
-**Tests.** `TestLapsedCallsDoNotWaitForEarlierOnesThatCannotMendThem` and those in `internal/executor/lane/arrears_test.go` fail without their changes. `TestACallStillWaitsForAnEarlierOneThatBearsOnWhatFails` guards the wait that stays, and the new query is tested on go-ethereum and anvil.
+Behind that lie the rechecks. In a trace at full size on four cores, checks of 256 calls took 0.3 to 1 s, and a call is checked up to three times on two endpoints, since its check goes out of date with each block.
+
+**Tests.** Those in `internal/executor/lane/arrears_test.go` fail without their changes.
