@@ -143,6 +143,8 @@ type Query struct {
 	Guard    common.Address
 	// Turn, unless zero, has one endpoint alone read a trigger, and the next number another. It is the same throughout a batch.
 	Turn int
+	// Patient means that the order which a trigger fires would join a backlog. It is the same throughout a batch.
+	Patient bool
 	// Carrier means that a Call goes to a guard. Its answer keeps all the records, and has a Voice for each endpoint.
 	Carrier bool
 	// NeedsCap, unless zero, is the least cap on a simulation's gas with which an endpoint may answer for a Carrier. The query goes from a keeper to the guard.

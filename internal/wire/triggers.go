@@ -29,6 +29,8 @@ type BookChanges struct {
 	Shortlist []common.Hash
 	// Submitted means that a client has given a trigger since the last message. It may be true already.
 	Submitted bool
+	// Backlog means that many orders wait for their checks.
+	Backlog bool
 }
 
 // Watch is a trigger call on which orders rest.

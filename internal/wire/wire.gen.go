@@ -1051,8 +1051,8 @@ func (z *BlockedView) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *BookChanges) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.Since.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Since")
@@ -1085,6 +1085,7 @@ func (z *BookChanges) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Submitted)
+	o = msgp.AppendBool(o, z.Backlog)
 	return
 }
 
@@ -1204,6 +1205,14 @@ func (z *BookChanges) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Backlog, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Backlog")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1230,7 +1239,7 @@ func (z *BookChanges) Msgsize() (s int) {
 	for za0003 := range z.Shortlist {
 		s += (*packedHash)(&z.Shortlist[za0003]).Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.BoolSize
 	return
 }
 

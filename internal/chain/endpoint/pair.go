@@ -16,15 +16,19 @@ const (
 	allWatchPeriod = 3 * time.Second
 	// maxPairPatience is the most that a stop may lose when one of the two hangs.
 	maxPairPatience = 300 * time.Millisecond
+	// Behind a backlog it may lose maxBacklogPatience, and each view of its read gets at least viewPatience.
+	maxBacklogPatience, viewPatience = 600 * time.Millisecond, 600 * time.Microsecond
 )
 
 // leaveToPair leaves a read of triggers or of a fingerprint to the two quickest endpoints, unless a third would then be too late to stand in.
+// In a backlog an answer that is late is most likely queued behind checks, and each further try would make more of those late.
 func (p *Part) leaveToPair(now time.Time) {
-	s := p.set
+	s, queries := p.set, p.reading.queries
 	isOther := func(q chain.Query) bool { return q.Kind != chain.Call && q.Kind != chain.Fingerprint }
-	if s.profile.SlowBlocks() || p.block.Number%s.blocksIn(allWatchPeriod) == 0 || slices.ContainsFunc(p.reading.queries, isOther) {
+	if s.profile.SlowBlocks() || p.block.Number%s.blocksIn(allWatchPeriod) == 0 || slices.ContainsFunc(queries, isOther) {
 		return
 	}
+	patient := slices.ContainsFunc(queries, func(q chain.Query) bool { return q.Patient })
 	ready := s.all.those(func(e *Endpoint) bool {
 		hasBlock := p.has(e) || s.soonHas(e, p.block, near, now) || s.mayHaveUnshown(e, p.block, now)
 		return hasBlock && e.counts() && e.State(Queries, now) == Sound && p.waitsFor(e, p.need, now) && e.Budget.Rest(now) == 0
@@ -35,7 +39,11 @@ func (p *Part) leaveToPair(now time.Time) {
 	slices.SortStableFunc(ready, func(a, b *Endpoint) int {
 		return cmp.Or(falseFirst(a.Budget.overdrawn(now), b.Budget.overdrawn(now)), cmp.Compare(a.pace(Queries), b.pace(Queries)))
 	})
-	if patience := max(ready[0].usual(Queries), ready[1].usual(Queries)) + 2*near; patience <= maxPairPatience {
+	switch patience := max(ready[0].usual(Queries), ready[1].usual(Queries)) + 2*near; {
+	case patient:
+		p.leaveTo(ready[:2], min(patience+time.Duration(p.units)*viewPatience, maxBacklogPatience))
+		p.heavy = true
+	case patience <= maxPairPatience:
 		p.leaveTo(ready[:2], patience)
 	}
 }

@@ -1,8 +1,11 @@
 package endpoint
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
 )
 
 // threeApart has endpoints at three distances, and stands at the first block of a run that is left to a pair.
@@ -57,5 +60,23 @@ func TestAThirdThatLiesAboutTriggersIsStillNamed(t *testing.T) {
 	}
 	if !r.all[2].wrong() {
 		t.Error("it still counts")
+	}
+}
+
+func TestInABacklogALargeReadThatIsLateIsMadeNoThirdTime(t *testing.T) {
+	views := slices.Repeat([]chain.Query{{Kind: chain.Call, Patient: true}}, 1000)
+	r := threeApart(t)
+	reads := func() int { return r.nodes[0].reads + r.nodes[1].reads + r.nodes[2].reads }
+	before := reads()
+	r.nodes[0].trip, r.nodes[1].trip = 450*ms, 400*ms
+	if a, _ := r.read(Watch, views...); !a.Agreed || reads()-before != 2 {
+		t.Errorf("after %d tries it gives %+v", reads()-before, a)
+	}
+	for place := range 2 {
+		r = threeApart(t)
+		r.nodes[place].hangs = true
+		if a, took := r.read(Watch, views...); !believes(a, 1) || !a.Agreed || took > maxBacklogPatience+155*ms {
+			t.Errorf("endpoint %d hangs: after %s it gives %+v", place, took, a)
+		}
 	}
 }

@@ -108,6 +108,7 @@ func (p *probes) change(changes *wire.BookChanges) {
 	}
 	p.lost = p.lost || changes.Since != p.since || changes.Number != p.expected
 	p.expected++
+	p.sweep.backlog = changes.Backlog
 	for _, digest := range changes.Gone {
 		if one := p.byDigest[digest]; one != nil {
 			p.remove(one)

@@ -99,6 +99,8 @@ type probe struct {
 	turn    int
 	// sweptAt, unless zero, is the block of the sweep's read whose answer it waits for.
 	sweptAt order.BlockRef
+	// sweptEarly means that it was hurried to its last such read.
+	sweptEarly bool
 	// misses counts the sweep's reads of it that have gone unanswered in a row.
 	misses int
 	// doubted means that only one endpoint has found it to lack a value.
@@ -176,7 +178,7 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 	directCalls := 0
 	for g, group := range groups {
 		answers[g] = make([]chain.Answer, len(group))
-		ctx, asked := ctx, queries(group, 0)
+		ctx, asked := ctx, queries(group, 0, p.sweep.backlog)
 		if group[0].direct {
 			if directCalls += len(group); directCalls > maxFollowedCalls {
 				ctx = quota.With(ctx, quota.Sweep)
@@ -271,14 +273,15 @@ func (p *probes) noteBudget(one *probe, answer *chain.Answer) (lacked bool) {
 	return lacked
 }
 
-func queries(probes []*probe, turn int) []chain.Query {
+// queries returns those of a read. See chain.Query for turn and patient.
+func queries(probes []*probe, turn int, patient bool) []chain.Query {
 	list := make([]chain.Query, len(probes))
 	for i, one := range probes {
 		list[i] = check.ProbeQuery(&one.Probe, cmp.Or(one.viewGas, restingGas))
 		if one.updated {
 			list[i].Behind(*one.Append)
 		}
-		list[i].Turn, one.askedDirectly = turn, one.direct
+		list[i].Turn, list[i].Patient, one.askedDirectly = turn, patient, one.direct
 		if one.direct {
 			list[i].ViewGas = 0
 		}

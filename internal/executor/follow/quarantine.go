@@ -58,9 +58,9 @@ type part struct {
 	inTurn  bool
 }
 
-// startPart starts a read. See chain.Query for turn.
-func startPart(source Source, at order.BlockRef, probes []*probe, turn int, now time.Duration) part {
-	return part{probes: probes, answers: source.Try(at, queries(probes, turn)), at: at, began: now, inTurn: turn != 0}
+// startPart starts a read, which has a query for each probe.
+func startPart(source Source, at order.BlockRef, probes []*probe, asked []chain.Query, now time.Duration) part {
+	return part{probes: probes, inTurn: asked[0].Turn != 0, answers: source.Try(at, asked), at: at, began: now}
 }
 
 // end reports whether the read has ended, and if so visits the probes that are still wanted.
@@ -141,6 +141,6 @@ func (w *quarantine) try(source Source, at order.BlockRef, parts int, inTurn boo
 	}
 	for w.lead = 0; len(w.waiting) > 0 && len(w.parts) < parts; {
 		taken := slices.Clone(w.waiting[:min(w.size, len(w.waiting))])
-		w.parts, w.waiting = append(w.parts, startPart(source, at, taken, w.turn, now)), w.waiting[len(taken):]
+		w.parts, w.waiting = append(w.parts, startPart(source, at, taken, queries(taken, w.turn, false), now)), w.waiting[len(taken):]
 	}
 }

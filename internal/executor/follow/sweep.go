@@ -44,6 +44,8 @@ type sweep struct {
 	third bool
 	// yields means that the last pass left the endpoints to the checks of a move's first stops. The next does not, however late it comes.
 	yields bool
+	// backlog is as the leader last said.
+	backlog bool
 	// movedAt is when a near probe last crossed, and reach the distance up to which others were then hurried.
 	movedAt time.Duration
 	reach   float64
@@ -273,7 +275,7 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 		}
 		for turn, list := range byTurn {
 			for some := range slices.Chunk(list, r.partSize) {
-				r.parts = append(r.parts, startPart(source, seen.At, some, turn, p.now))
+				r.parts = append(r.parts, startPart(source, seen.At, some, queries(some, turn, p.sweep.backlog), p.now))
 			}
 		}
 	}
@@ -297,7 +299,7 @@ func (p *probes) takeReads(r *round, room int, seen *wire.Observation) (byTurn t
 				switch turn, needed := p.nextRead(one, seen); {
 				case !needed:
 				case feeds.admits(one):
-					one.sweptAt, byTurn[turn] = seen.At, append(byTurn[turn], one)
+					one.sweptAt, one.sweptEarly, byTurn[turn] = seen.At, hurried, append(byTurn[turn], one)
 				default:
 					left = append(left, leftProbe{one, hurried})
 				}
@@ -307,12 +309,26 @@ func (p *probes) takeReads(r *round, room int, seen *wire.Observation) (byTurn t
 	due := func() []*probe { return r.nextDue(&byTurn, r == &p.sweep.inLens && !behind, p.now) }
 	dueFeeds, hurriedFeeds := p.placesForFeeds(r.parts), p.placesForFeeds(r.parts)
 	take((room+duePart-1)/duePart, dueFeeds, due)
-	take(room, hurriedFeeds, r.nextHurried)
+	take(p.sweep.roomForHaste(r), hurriedFeeds, r.nextHurried)
 	take(room, dueFeeds, due)
 	if behind {
 		byTurn = byTurn.inFullParts(r.partSize)
 	}
 	return byTurn
+}
+
+// roomForHaste returns how many hurried probes a pass may take. In a backlog, more stops would only join the queue, and
+// reading them would make the checks late. So one read of those is out at a time. Each probe still has its turn in the round.
+func (s *sweep) roomForHaste(r *round) int {
+	if !s.backlog || r != &s.inLens {
+		return r.window
+	}
+	if slices.ContainsFunc(r.parts, func(read part) bool {
+		return slices.ContainsFunc(read.probes, func(one *probe) bool { return one.sweptEarly })
+	}) {
+		return 0
+	}
+	return r.partSize
 }
 
 func (r *round) nextHurried() []*probe {

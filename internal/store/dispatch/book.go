@@ -78,7 +78,7 @@ func (l *Leader) triggerAge(c *chainState) time.Duration {
 
 func (l *Leader) tellBook(c *chainState, m *wire.ChainState) {
 	b, id := &c.book, c.state.ID
-	m.Book = &wire.BookChanges{Submitted: b.submitted}
+	m.Book = &wire.BookChanges{Submitted: b.submitted, Backlog: c.queue.ChecksWait()}
 	b.submitted, b.announced = false, false
 	if b.told == 0 || !l.ledger.TakeBookChanges(id, m.Book, maxBookChanges, maxBookBytes) {
 		b.since, b.told = l.now.Wall, 0
