@@ -128,9 +128,6 @@ func (s *Set) NextPoll(e *Endpoint) time.Time {
 	if e.pushes() && s.profile.EmptyBlocks && slices.ContainsFunc(s.all, func(w *Endpoint) bool { return w != e && w.counts() && w.pushes() }) {
 		gap = max(gap, s.profile.BlockTime/pollsPerMissedSlot)
 	}
-	if gap < dueGap && s.hasScout(e) {
-		gap = max(gap, min(quiet, 2*dueGap))
-	}
 	next := e.lastPoll.Add(gap)
 	switch {
 	case e.polling:
