@@ -39,3 +39,33 @@ func TestOnlyAnswersThatDifferAreDisputed(t *testing.T) {
 		t.Errorf("one alone gives %+v", a)
 	}
 }
+
+func TestADisputeAddsNoRunToAHeavyCheck(t *testing.T) {
+	for name, trouble := range map[string]func(*rig){
+		"two have differed": func(r *rig) { r.all[0].dispute(Queries, r.now); r.all[1].dispute(Queries, r.now) },
+		"one is wrong":      func(r *rig) { r.all[2].Refute("it failed", r.now) },
+	} {
+		r := providers(t)
+		trouble(r)
+		reads := func() int { return r.nodes[0].reads + r.nodes[1].reads + r.nodes[2].reads }
+		before := reads()
+		r.nodes[0].trip, r.nodes[1].trip = 280*ms, 320*ms // They are busy.
+		if a, _ := r.read(Check, carrierOf(heavyGas, 0)); !a.Agreed || reads()-before != 2 {
+			t.Errorf("%s: after %d runs it gives %t", name, reads()-before, a.Agreed)
+		}
+	}
+}
+
+func TestInADisputeAHeavyCheckStillRestsOnTwoThatAgree(t *testing.T) {
+	for name, fault := range map[string]func(*node){"lies": func(n *node) { n.price = always(9) }, "hangs": func(n *node) { n.hangs = true }} {
+		for place := range 2 {
+			r := providers(t)
+			r.all[0].dispute(Queries, r.now)
+			r.all[1].dispute(Queries, r.now)
+			fault(r.nodes[place])
+			if a, _ := r.read(Check, probe, carrierOf(heavyGas, 0)); !believes(a, 1) || !a.Agreed {
+				t.Errorf("endpoint %d %s: it gives %+v", place, name, a)
+			}
+		}
+	}
+}

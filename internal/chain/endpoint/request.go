@@ -151,9 +151,10 @@ func (r *Request) Step(now time.Time) (start []*Try, wake time.Time, done bool) 
 	need := r.need
 	r.contested = p.contested
 	if p.contested {
-		need, r.spared = needAgreed, nil
+		need = needAgreed
 	}
-	if r.subject == Queries && r.meetsRefusal() {
+	// In a dispute every first answer is contested. A heavy request still needs a third only if the second differs or is overdue.
+	if p.contested && !r.heavy || r.subject == Queries && r.meetsRefusal() {
 		r.spared = nil
 	}
 	if r.noteOverdue(need, now) {

@@ -198,7 +198,8 @@ func (p *Part) spare(now time.Time) {
 		return
 	}
 	slowest := p.limit / 2
-	if p.heavy = p.hasLargeCarrier() && len(p.set.all.those((*Endpoint).counts)) > 2; p.heavy {
+	// An endpoint that is wrong for a while leaves its work to the other two, which can then least afford repeats.
+	if p.heavy = p.hasLargeCarrier() && len(p.set.all.those((*Endpoint).Reachable)) > 2; p.heavy {
 		slowest = p.limit
 	}
 	ready := p.set.all.those(func(e *Endpoint) bool {
