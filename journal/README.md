@@ -618,6 +618,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [997](bug-997-many-feeds-behind-a-quota.md) | Behind a quota, guarded stops on many feeds blind every trigger |
 | [999](bug-999-a-wallets-noop-in-a-recovery.md) | A wallet's no-op in a recovery is taken for Kestrel's |
 | [1000](bug-1000-an-exit-loses-its-entry.md) | An exit gets a no-op, though its entry is mined 3 s later |
+| [1001](bug-1001-a-pooled-exit-is-rechecked.md) | An exit that waits in the pool gets a no-op after a reorg |
 | [1020](bug-1020-a-firing-on-a-starved-host.md) | A large firing deposed a leader whose host was short of CPU |
 | [1021](bug-1021-witnesses-in-line-for-the-lock.md) | Beside a large book, a new leader resigned just after its election |
 | [1060](bug-1060-a-dispute-blinds-the-sweep.md) | While two endpoints were in dispute, the sweep read nothing |

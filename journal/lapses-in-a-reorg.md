@@ -91,11 +91,11 @@ In the lanes that were traced, no call waited for its tag. Their rechecks ran in
 ## Other cases
 
 Each ran once at 500 orders a second, beside the build from before. T4's p99 was 148 ms against 190, at the same calls. T7's was 284 ms against 232, at 12.0 calls an order against 10.9.
-Those calls are probably the early rechecks and resends behind a gap, which are wasted where the pool had kept the calls.
+Those calls are probably the early rechecks and resends behind a gap (a45e9455), which are wasted where the pool had kept the calls. They also [failed sound orders](bug-1001-a-pooled-exit-is-rechecked.md), and are undone.
 
 ## Without the test of earlier calls
 
-Every figure above but those of 70a418de, and of version 9 before these changes, has that test. These have only the other changes: `--rate 750 --keys 4 --shape small`, in turn, with the machine's load at about 55.
+Every figure above but those of 70a418de, and of version 9 before these changes, has that test. These have only the other changes, still with the early resends: `--rate 750 --keys 4 --shape small`, in turn, with the machine's load at about 55.
 
 | Seeds 2 and 3 | 9003 | The two quick chains |
 |---|---|---|

@@ -53,12 +53,13 @@ func TestNothingIsSignedBehindAReopenedLineUntilItIsOut(t *testing.T) {
 	}
 }
 
-func TestTheCallsThatAPoolHeldBehindAReopenedLineAreCheckedWithIt(t *testing.T) {
+// Such a call may need what the reopened ones do, and would fail a check now.
+func TestTheCallsThatAPoolHoldsBehindAReopenedLineAreNotCheckedWithIt(t *testing.T) {
 	r, _ := undone(12, 6)
 	r.node = func([]order.Nonce) (chain.Sent, bool) { return chain.Sent{}, true }
 	from := r.clock
-	if r.run(20 * tick); r.slots[9].checkedAt < from {
-		t.Error("it has checked only those that were mined")
+	if r.run(20 * tick); r.slots[9].checkedAt >= from {
+		t.Error("it has checked a call that was never mined")
 	}
 }
 

@@ -18,9 +18,9 @@ func (l *Lane) noteHead(head *chain.Head) {
 }
 
 // resendBehind takes a slot that is new to the lane. If a later one is open, a reorg has undone this one, and nodes may have
-// dropped all behind the gap. They go again with it, since a pending nonce shows that only once the gap is filled, if at all.
+// dropped all behind the gap. Where no pending nonce would show that, they go again with it.
 func (l *Lane) resendBehind(nonce order.Nonce) {
-	if l.slots[nonce+1] != nil && (!l.broadcast.showsPool || l.hasQuotaToSpare()) {
+	if l.slots[nonce+1] != nil && !l.broadcast.showsPool {
 		l.resendFrom(nonce + 1)
 	}
 }
