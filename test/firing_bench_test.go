@@ -50,13 +50,12 @@ func timeFiring(b *testing.B, guard bool) {
 		}
 		fired <- time.Since(moved)
 	}()
+	if *firedKill != 0 { // Kill waits while the kernel frees the store's memory, which may take a second.
+		defer time.AfterFunc(*firedKill, func() { must.Succeed(started.Kill(before.Leader)) }).Stop()
+	}
 	var longest time.Duration
-	for n, killed := 0, false; time.Since(moved) < *firedWatch; n++ {
+	for n := 0; time.Since(moved) < *firedWatch; n++ {
 		urgent, since := u.trade(fmt.Sprint("urgent-", n)), time.Now()
-		if !killed && *firedKill != 0 && since.Sub(moved) >= *firedKill {
-			killed = true
-			must.Do(b, started.Kill(before.Leader))
-		}
 		urgent.Priority = client.Urgent
 		must.Get(api.Submit(ctx, &urgent))
 		longest = max(longest, must.Get(api.Wait(ctx, urgent.Key, client.Sent)).Attempts[0].At.Sub(since))
