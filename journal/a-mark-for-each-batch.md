@@ -1,6 +1,6 @@
 # A mark for each batch
 
-**The problem.** `R4` on Base took 17.6 to 21.1 s, and lanes stood idle for [the window on gas](pacing-carriers.md) for over half of that. With lanes in three regions it stayed shut for good (bug 1080).
+**The problem.** `R4` on Base took 17.6 to 21.1 s, and lanes stood idle for [the window on gas](pacing-carriers.md) for over half of that. With lanes in three regions it stayed shut for good ([bug 1080](bug-1080-distance-taken-for-a-queue.md)).
 
 **The result.** `R4` takes 17.1 to 18.6 s, `R2` 12.5 to 12.9 s, and `R9` 15.6 to 16.2 s. Away from the start and the faults, 97 to 99% of the providers' gas goes to checks. **`R4` still misses 14 s, and no window can meet that:** see [the limits](#the-limits).
 
@@ -34,7 +34,17 @@ The p99 in seconds on a quiet machine of 32 cores, with six runs side by side on
 | `R2` on Nitro | 15.5, 12.9, 15.8 | 13.8, 12.6, 13.0 |
 | `R9` on Base | 17.8, 16.7, 16.0 | 16.2, 15.6, 15.6 |
 
-On the busy machine, `R8`'s two cascades took 14.5 and 30.9 s for 16.1 and 32.3, in one run each. The old build there also lacked [the dealing of small carriers](dealing-by-gas.md).
+That build still dealt small urgent batches. With those at the quickest two endpoints, six runs on the busy machine took 17.7, 18.0, 17.4, 18.6, 17.6 and 18.4 s, and their urgent orders 1.1, 1.3, 0.9, 1.4, 1.2 and **1.9 s.**
+
+These had one run each on the busy machine. The builds also differ by [the dealing of small carriers](dealing-by-gas.md) and other work.
+
+| | Before | After |
+|---|---|---|
+| `R8`'s two cascades | 16.1, 32.3 | 14.5, 30.9 |
+| `R2` enforced | 14.5 | 12.9 |
+| On Arbitrum; on Ethereum | 19.8; not run | 19.5; 72.1 |
+| With four keys | 19.9 | 19.7 |
+| On four shards, short of CPU | 28.7 | 26.4 |
 
 One build's runs differ by more than most single changes gain, so those were taken apart by counts, and in the model of `gas_window_test.go`.
 
@@ -57,16 +67,17 @@ A member's check takes 777,000 gas on each of two providers, and [no run can be 
 The limit of 12.5 s that `R4` was given was counted when a member took 570,000 gas. **For 14 s it would have to take 680,000 at most,** and about 570,000 with today's losses.
 What is left above 15.9 s was counted in the logs: 0.65 to 0.85 s until the new leader has seen the chain, 0.35 s for the checks that were out at the faults, and 0.3 to 0.6 s for checks that hang and for sifts.
 
-**Urgent orders miss in about a third of the runs, as they did on the busy machine before** (1.9, 1.5, 1.3 and 1.3 s). The quiet runs above look worse than before, and I found no cause for that.
-In eleven logged runs, each miss was one urgent batch that met the faults. Either the reorg dropped it, up to 1.1 s after it was due, or the old leader had it in hand. The fork is reported 0.45 s after the reorg, so the former [cannot land by 1.5 s](faults-at-the-peak.md#the-floor).
+**Urgent orders still miss in some runs:** 2 of 13 before, 8 of 22 with the new window, and 1 of 6 once they kept to the quickest endpoints. That is too few to show a gain or a loss.
+In the logged runs, each miss was one urgent batch that met the faults. Either the reorg dropped it, up to 1.1 s after it was due, or the old leader had it in hand. The fork is reported 0.45 s after the reorg, so the former [cannot land by 1.5 s](faults-at-the-peak.md#the-floor).
 
 ## Tried, and not kept
 
-But for the first two, these ran only in a model of providers with mixed carriers, stalls and uneven deals.
+But for the first three, these ran only in a model of providers with mixed carriers, stalls and uneven deals.
 
 | Way | Result |
 |---|---|
 | No urgent batch takes a turn (8139cc31) | A flood of urgent orders would have gone to one pair of providers. I found that by reading. |
+| Shards share the least window | Four shards took 41 s for 26, in one run that was short of CPU. Their windows sit at the least, with 1.6 checks an order, so this needs a quiet machine. |
 | Only the new mark | **`R4` took 27 s.** The round trips were stale, so distance looked like a queue, and one wrong best speed kept the window at its least for 15 s. Hence the old mark as a floor. |
 | Spacing batches evenly, at the window's rate | No gain, and with a high mark up to a quarter were late. I had expected the most from this. |
 | Queueing for half of the time to spare, for a quarter | 8% late, for 1% |
