@@ -19,13 +19,15 @@ type early struct {
 	waiting []*wire.Journal
 }
 
+func (l *Leader) strained() bool { return l.cfg.Strained != nil && l.cfg.Strained() }
+
 // queueEarly returns a ticket, or nil, for each submission.
 func (l *Leader) queueEarly(submissions []ledger.Submission) []*schedule.Ticket {
 	if p := &l.proposals; p.pendingBytes >= l.cfg.Limits.Bytes || p.took > l.cfg.Tuning.MaxCheckAge/earlyShare {
 		return nil
 	}
 	// Otherwise their tickets are issued beside the ledger, which saves more time than a commit takes. See journal/leader-at-30000.md.
-	if l.cfg.Strained != nil && l.cfg.Strained() {
+	if l.strained() {
 		return nil
 	}
 	tickets := make([]*schedule.Ticket, len(submissions))

@@ -61,7 +61,7 @@ type Config struct {
 	MarkSecret *order.MarkSecret
 	// Backup, if set, returns the log index that the backup has reached, and whether the shard has one.
 	Backup func() (saved uint64, expected bool)
-	// Strained, if set, reports whether this store has little time to spare.
+	// Strained, if set, reports whether this store has little time to spare. Absorb calls it too.
 	Strained func() bool
 	// Legacy is the newest that this store has heard of.
 	Legacy wire.Legacy
@@ -202,6 +202,7 @@ func New(cfg Config, state *ledger.Ledger, host Host, term uint64, now Clock) *L
 	l.raiseByItself()
 	l.schedule = schedule.New(cfg.Tuning, cfg.Shards, state, scheduleHost{l}, now)
 	l.schedule.Limit(cfg.Limits)
+	l.schedule.ScoutWhile(l.strained)
 	l.schedule.AwaitAnswers(runAnswers{l})
 	l.trackLanes()
 	l.trackWatches()

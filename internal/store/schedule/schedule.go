@@ -96,6 +96,7 @@ type Scheduler struct {
 	suspensions []*order.Suspension
 	answers     Answers
 	places      places
+	strained    func() bool
 	// untold are the timesheets of orders that have left the queue without them.
 	untold []ledger.Waited
 }
@@ -104,7 +105,8 @@ type Scheduler struct {
 func New(tuning config.Tuning, shards int, state Ledger, host Host, now Clock) *Scheduler {
 	return &Scheduler{
 		tuning: tuning, limits: UsualLimits, shards: shards, ledger: state, host: host, now: now, began: now, firstDueAt: now.Wall,
-		chains: map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{}, doomed: map[order.ID][]*Ticket{},
+		strained: func() bool { return false },
+		chains:   map[uint64]*Chain{}, tickets: map[order.ID]*Ticket{}, groups: map[string]*group{}, doomed: map[order.ID][]*Ticket{},
 		asleep: ledger.NewTree(by(func(t *Ticket) time.Duration { return t.nap.until })), sentenced: ledger.NewTree((*Ticket).older),
 	}
 }

@@ -12,7 +12,7 @@ import (
 // would take all of the leader's time. So only a few do, and the rest wake once an order gets through. See journal/leader-at-30000.md.
 
 const (
-	// mostScouts is how many orders of a chain take their own naps. While others wait for them, the first quickScouts ask as often as a new order does.
+	// mostScouts is how many orders of a chain take their own naps. The first quickScouts ask as often as a new order does.
 	mostScouts, quickScouts = 64, 4
 	// longestScouting is how long the same scouts serve, since they may all have ended.
 	longestScouting = 2 * mostEarlyNap
@@ -28,9 +28,11 @@ type scouting struct {
 	oldest order.Time
 }
 
-// mayFollowScouts reports whether a ticket's order can afford to.
-func (t *Ticket) mayFollowScouts() bool {
-	return t.priority() != order.Urgent && !t.order.Spec.Exclusive
+// ScoutWhile gives what reports that the leader has little time to spare. Only then do orders wait behind scouts, since that costs them a batch's time.
+func (s *Scheduler) ScoutWhile(strained func() bool) { s.strained = strained }
+
+func (s *Scheduler) mayFollowScouts(t *Ticket) bool {
+	return t.priority() != order.Urgent && !t.order.Spec.Exclusive && s.strained()
 }
 
 // earlyNap returns the nap of an order that has come too early, which by itself would last for span.
@@ -41,16 +43,27 @@ func (s *Scheduler) earlyNap(t *Ticket, span time.Duration) nap {
 		w.since = now
 	}
 	w.heardAt = now
-	switch place := slices.Index(w.scouts, t); {
-	case place >= 0 && place < quickScouts && len(w.behind) > 0:
-		span = firstEarlyNap
-	case place >= 0, !t.mayFollowScouts():
-	case len(w.scouts) < mostScouts:
-		w.scouts = append(w.scouts, t)
-	default:
-		return s.behindScouts(t)
+	if s.mayFollowScouts(t) {
+		place := w.enlist(t)
+		if place < 0 {
+			return s.behindScouts(t)
+		} else if place < quickScouts {
+			span = firstEarlyNap
+		}
 	}
 	return nap{reason: wire.ForBlock, until: now + span, keepsTurn: t.order.Spec.Exclusive}
+}
+
+// enlist returns a ticket's place among the scouts, or -1 if there is none for it.
+func (w *scouting) enlist(t *Ticket) int {
+	switch {
+	case slices.Contains(w.scouts, t):
+	case len(w.scouts) < mostScouts:
+		w.scouts = append(w.scouts, t)
+	case t.checkableSince < w.scouts[0].checkableSince: // Its block may come sooner than theirs.
+		w.scouts[0] = t
+	}
+	return slices.Index(w.scouts, t)
 }
 
 func (s *Scheduler) behindScouts(t *Ticket) nap {
@@ -73,7 +86,7 @@ func (s *Scheduler) needsTheBlock(t *Ticket) bool {
 func (s *Scheduler) joinsTheWait(t *Ticket) bool {
 	w, now := &t.chain.scouting, s.now.Monotonic
 	patience := leastEarlyNap + t.chain.cycle
-	if !s.needsTheBlock(t) || !t.mayFollowScouts() || now < w.since+patience || now > w.heardAt+patience {
+	if !s.needsTheBlock(t) || !s.mayFollowScouts(t) || now < w.since+patience || now > w.heardAt+patience {
 		return false
 	}
 	s.sleep(t, s.behindScouts(t))

@@ -9,9 +9,15 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
+func strainedRig() *rig {
+	r := newRig(64)
+	r.ScoutWhile(func() bool { return true })
+	return r
+}
+
 // lateBlockRig has a chain with room for every order, whose lanes give them all back until late is false. It counts those.
 func lateBlockRig(late *bool, returned *int) *rig {
-	r := newRig(64)
+	r := strainedRig()
 	r.verdict = func(*order.Spec) *wire.Verdict {
 		if !*late {
 			return nil
@@ -27,7 +33,13 @@ var conditional = order.Spec{GasLimit: 1000, Preconditions: []order.Condition{{O
 // signWithin returns how many orders are signed in some time.
 func (r *rig) signWithin(span time.Duration) (signed int) {
 	for end := r.clock.Monotonic + span; r.clock.Monotonic < end; {
-		signed += len(r.sign())
+		r.pass(r.limits.BatchInterval)
+		r.finishSteps()
+		handed := r.handed
+		r.handed = nil
+		for _, work := range handed {
+			signed += len(r.play(work))
+		}
 	}
 	return signed
 }
@@ -98,7 +110,7 @@ func TestUrgentAndExclusiveOrdersFollowNoScouts(t *testing.T) {
 // Each block comes so late that only the orders from before its own time may rest on it. Lanes take a while over what they sign.
 func TestFewOrdersComeBackWhereAllBlocksComeLate(t *testing.T) {
 	const blockTime, lag, step, perStep, lanesPerStep = 250 * time.Millisecond, 320 * time.Millisecond, 4 * time.Millisecond, 20, 4
-	r := newRig(64)
+	r := strainedRig()
 	came, returned, signed := map[string]time.Duration{}, 0, 0
 	var longest time.Duration
 	r.verdict = func(spec *order.Spec) *wire.Verdict {
@@ -131,5 +143,41 @@ func TestFewOrdersComeBackWhereAllBlocksComeLate(t *testing.T) {
 	}
 	if returned > len(came) || longest > lag+80*time.Millisecond || signed < len(came)*8/10 {
 		t.Errorf("of %d orders, %d were signed within %v, and they were given back %d times", len(came), signed, longest, returned)
+	}
+}
+
+// Where endpoints lag by several blocks, the next block lets only the older orders go.
+func TestOldOrdersDoNotWaitForNewerScouts(t *testing.T) {
+	r, oldIsLate := strainedRig(), true
+	r.verdict = func(spec *order.Spec) *wire.Verdict {
+		if oldIsLate || order.Tag(spec.Key) == "new" {
+			return &wire.Verdict{Early: true}
+		}
+		return nil
+	}
+	r.flood("old", 200, conditional)
+	r.finishSteps()
+	old := r.handed
+	r.handed = nil
+	r.pass(100 * time.Millisecond)
+	r.flood("new", 200, conditional)
+	r.signWithin(leastEarlyNap)
+	for _, work := range old {
+		r.play(work)
+	}
+	r.signWithin(leastEarlyNap)
+	oldIsLate = false
+	if signed := r.signWithin(2 * leastEarlyNap); signed != 200 {
+		t.Errorf("%d of the 200 older orders are signed", signed)
+	}
+}
+
+func TestNoOrderFollowsScoutsWhileTheLeaderHasTime(t *testing.T) {
+	late, returned := true, 0
+	r := lateBlockRig(&late, &returned)
+	r.ScoutWhile(func() bool { return false })
+	r.flood("a", 500, conditional)
+	if r.signWithin(60 * time.Millisecond); len(r.queue.scouting.behind) != 0 || returned < 1000 {
+		t.Errorf("%d orders follow scouts, and %d have come back", len(r.queue.scouting.behind), returned)
 	}
 }
