@@ -11,6 +11,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/memdisk"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func submitting(prefix string) *Command {
@@ -54,5 +55,16 @@ func TestEveryReaderSeesWhatACommandLeftToBeWrittenUp(t *testing.T) {
 			}
 			writing.Wait()
 		}
+	}
+}
+
+func TestARecoveryDropsTheEarlierEventsOfItsOwnCommand(t *testing.T) {
+	l := must.Get(Open(&memdisk.Disk{}, 0, 1))
+	command := submitting("lost")
+	command.Ops = append(command.Ops, Op{Recover: &wire.Recover{Begin: &wire.Rollback{Cause: "a test"}}}, Op{Cancel: []string{"new"}})
+	l.Apply(1, command)
+	events, _ := l.RecentEvents(l.EventFloor(), 1000)
+	if l.EventFloor() == 0 || len(events) == 0 || uint64(len(events)) != l.LastEvent()-l.EventFloor() || !events[0].InRecovery {
+		t.Errorf("after %d and up to %d are %d events, or the first is from before the recovery", l.EventFloor(), l.LastEvent(), len(events))
 	}
 }

@@ -187,7 +187,7 @@ func (l *Ledger) beginRecovery(rollback wire.Rollback, sharedUntil order.Time) {
 	if unfinished.Active {
 		r.NewestLost, r.Forgot = unfinished.NewestLost, unfinished.Forgot
 	}
-	l.meta.LastEvent, l.events = r.EventFloor, eventLog{taken: r.EventFloor}
+	l.meta.LastEvent, l.events, l.minutes.events = r.EventFloor, eventLog{taken: r.EventFloor}, nil
 	if l.version >= 6 {
 		l.noteKeptSlots()
 	}
