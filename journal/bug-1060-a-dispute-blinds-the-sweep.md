@@ -18,7 +18,7 @@ Near triggers had the same mistake. When two endpoints gave different values, al
 
 **Cost.** During a dispute a wrong endpoint can hide a far trigger for its turn, or have a sift block a stop until the next round, as it can at any other time.
 
-**A wrong guess.** I mended the near triggers first, and took that for the cause. A run with it alone took 20.6 s at 3 calls an order, and four of its stops fired after 31 s. A log of each pass showed the rest.
+**A wrong guess.** I mended the near triggers first, and took that for the cause. A run without the first fix took 20.6 s at 3 calls an order, and four of its stops fired after 31 s. A log of each pass showed the rest.
 At first a disputed answer also counted as a reading, which reset the age that `status` shows. `TestTheAgeOfAnUnreadTriggerOutlastsItsFollower` caught that.
 
 **Tests.** `TestTheSweepGoesOnWhileTwoEndpointsAreInDispute` in the simulation, `TestAReadInTurnHasOneEndpointsWordDuringADispute` and `TestTriggersOnWhichEndpointsDifferStayInOneRead`.

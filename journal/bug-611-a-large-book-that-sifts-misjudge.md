@@ -40,6 +40,10 @@ Two things had to change with the rate.
 
 So sound orders wait no longer, and the calls have more than doubled. The first case with the crowd still misses 1.2 times `R2`.
 
+**Those checks now share their calls,** where the stops are guarded. Each took an `eth_call` on every endpoint, for a run that mostly ends at its first condition. The runs of one batch now go in [one call's frames](provider-gas.md), each alone and reverted, so the same 64 are checked.
+In one run each of `r8-with`, on four cores, that took the calls from 317 a second to **146**, which is 70a418de's figure. Its cascade took 44.5 and 44.3 s there. The price came back in 2.2 and 2.4 s with limits as preconditions, and in 5.8 and 6.4 s without.
+A plain stop's check still takes calls of its own, and so does a run with a value. `TestBlockedStopsShareTheCallsOfTheirChecks` holds each result against that of the stop by itself.
+
 | Option, not built | Verdict |
 |---|---|
 | Still more checks | Version 7 did that, and they used up the quota for as long as the stops stayed. |

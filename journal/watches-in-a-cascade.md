@@ -47,6 +47,21 @@ With 60 loans there is room, and each next run landed in the next block, plain a
 
 One run went wrong for another reason. Opening the loans in bulk had left the base fee at 1 gwei, where it used to fall to nothing. The scheduler then rightly held blocks to half their gas, and the p99 was 52 s. The setup now lets the fee fall first.
 
+### W2 in version 9
+
+70a418de and 658b9969 ran side by side, on the same four cores of a shared and busy machine. The seeds were 2718281828, 1414213562 and 1732050807. Every loan had exactly the liquidations that it needed.
+
+| | 70a418de | 658b9969 | That, with a wide limit of 1M gas, on the first seed |
+|---|---|---|---|
+| p99 of first liquidations, s | 42.1, 42.1, 40.1 | **46.0, 48.1, 46.0** | 44.2 |
+| All 8,000, s | 80.1, 82.1, 80.1 | **88.0, 90.1, 88.0** | 82.0 |
+| How full the first 20 blocks were | 85, 86, 86% | 78, 77, 79% | 87% |
+| Calls for each | 0.83, 0.87, 0.80 | 0.87, 0.90, 0.83 | 0.82 |
+| Calls for logs; for the resolver | 181 to 186; 992 to 1,039 | 237 to 267; 958 to 967 | |
+
+So W2 takes two or three blocks longer, and the watch is not the cause. [The wide limit](bug-751-other-mixes-of-members.md) leaves 2M more of each block unused, and without it the blocks are as full as before.
+The same loans from a client took 44.1 s on 658b9969, in one run, where version 8 took 40.0. A watch still adds a block or two to that. The wide limit is a bug's fix, and stays.
+
 ### The plain miss on 250 ms blocks
 
 An independent tester, a model, traced it with `-bench W2/anvil/plain -block-time 250ms`.
