@@ -21,6 +21,8 @@ type Use struct {
 	Held [WorkKinds]bool
 	// SignedWait means that a signed transaction of the chain has just found no quota for its send, or for the check before that.
 	SignedWait bool
+	// Charged is what checks have spent, counted as their requests leave. It is zero before version 9.
+	Charged float64
 }
 
 // Shares answer a heartbeat's Uses.
@@ -41,6 +43,8 @@ type Share struct {
 	SignedWait bool
 	// Resume is the learnt limit from which another leader is to go on. Limit itself may be cut for a moment, or far up on a probe. It is zero before version 8.
 	Resume float64
+	// Checks of all executors share one credit, which grows by CheckRate. It is spent once this one's Charged reaches Allowed. Both are zero before version 9.
+	CheckRate, Allowed float64
 }
 
 // QuotaView is the whole cluster's use of an endpoint. Its fields are those of Use and Share.

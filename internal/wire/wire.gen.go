@@ -15990,8 +15990,8 @@ func (z *Second) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendFloat64(o, z.Limit)
@@ -16002,6 +16002,8 @@ func (z *Share) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendBool(o, z.SignedWait)
 	o = msgp.AppendFloat64(o, z.Resume)
+	o = msgp.AppendFloat64(o, z.CheckRate)
+	o = msgp.AppendFloat64(o, z.Allowed)
 	return
 }
 
@@ -16082,6 +16084,22 @@ func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.CheckRate, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "CheckRate")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Allowed, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Allowed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -16096,7 +16114,7 @@ func (z *Share) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Share) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.BoolSize + msgp.Float64Size
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.BoolSize + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size
 	return
 }
 
@@ -19546,8 +19564,8 @@ func (z *Upgrade) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Use) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint64(o, z.ChainID)
 	o = msgp.AppendInt(o, z.Place)
 	o = msgp.AppendFloat64(o, z.Configured)
@@ -19563,6 +19581,7 @@ func (z *Use) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendBool(o, z.Held[za0002])
 	}
 	o = msgp.AppendBool(o, z.SignedWait)
+	o = msgp.AppendFloat64(o, z.Charged)
 	return
 }
 
@@ -19671,6 +19690,14 @@ func (z *Use) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Charged, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Charged")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -19685,7 +19712,7 @@ func (z *Use) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Use) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.BoolSize)) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.IntSize + msgp.Float64Size + msgp.Float64Size + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.Float64Size)) + msgp.Float64Size + msgp.ArrayHeaderSize + (WorkKinds * (msgp.BoolSize)) + msgp.BoolSize + msgp.Float64Size
 	return
 }
 

@@ -12,9 +12,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/chain/quota"
 )
 
-// longestTurn is the wait after which a signer checks whatever there is credit for. So the one that has waited longest goes first.
-const longestTurn = 8 * time.Second
-
 // largeCheck is how many queries make a third endpoint's answers dearer than the wait for a slow one now and then.
 const largeCheck = 16
 
@@ -29,37 +26,27 @@ const urgentBacklog = 3
 
 // intake is a signer's last check of new orders.
 type intake struct {
-	at time.Time
 	// full means that it took most of the room that there was, so more orders are likely to wait.
 	full bool
-	// fullUrgent counts the last checks in a row that did so with urgent orders. Those do not wait while credit is saved up.
+	// fullUrgent counts the last checks in a row that did so with urgent orders.
 	fullUrgent int
 	// held means that it has had no room since. Its next check waits for polls until freshAt.
 	held    bool
 	freshAt time.Time
 }
 
-// gatherings returns how much credit a signer saves up before its next check.
-func (in intake) gatherings(signer common.Address, now time.Time) float64 {
-	if !in.full {
-		return 0
-	}
-	patience := max(1-now.Sub(in.at).Seconds()/longestTurn.Seconds(), 0)
-	return patience * stagger(signer)
-}
-
-// stagger is between a half and one. Signers differ by it, or all would check at the same moment.
-func stagger(signer common.Address) float64 { return 0.5 + float64(signer[len(signer)-1])/512 }
-
 // worthwhile returns how many orders a signer checks at once in a backlog, in debt if need be. A check takes some calls whatever
-// it holds, and one executor of many could save up only for a few orders.
-func (s *Set) worthwhile(signer common.Address) int {
-	orders, counting := float64(thriftyBatch), s.all.those((*Endpoint).counts)
-	slices.SortFunc(counting, func(a, b *Endpoint) int { return cmp.Compare(b.Budget.BurstCalls(), a.Budget.BurstCalls()) })
-	for _, e := range counting[:min(max(s.quorum(), 2), len(counting))] { // A check is left to two, so a third's brown-out need not shrink it.
-		orders = min(orders, e.Budget.BurstCalls()/s.orderCalls())
+// it holds, and one executor's share of many would pay for only a few orders.
+func (s *Set) worthwhile() int {
+	most, orderCalls := []float64{}, s.orderCalls()
+	for _, e := range s.all.those((*Endpoint).counts) {
+		most = append(most, min(e.Budget.BurstOrders(orderCalls), thriftyBatch))
 	}
-	return int(orders * stagger(signer))
+	if len(most) == 0 {
+		return thriftyBatch
+	}
+	slices.Sort(most)
+	return int(most[max(len(most)-max(s.quorum(), 2), 0)]) // A check is left to two, so a third's brown-out need not shrink it.
 }
 
 // orderCalls returns what an order has lately added to a check.
@@ -71,7 +58,7 @@ func (s *Set) orderCalls() (calls float64) {
 }
 
 // room returns how many orders a quorum has the credit to check. It is math.MaxInt unless rate limits stand in the way.
-func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
+func (s *Set) room(kind quota.Kind, now time.Time) int {
 	if !slices.ContainsFunc(s.all, func(e *Endpoint) bool { return e.Budget.Limited() }) {
 		return math.MaxInt
 	}
@@ -79,12 +66,15 @@ func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
 	if len(counting) == 0 {
 		return math.MaxInt // The lane has a better word for that.
 	}
-	// Checks do not wait for one that lags while a quorum keeps up, so its credit is of no use.
-	if prompt := counting.those(func(e *Endpoint) bool { return e.lags.least() <= s.checkLimit }); len(prompt) >= s.quorum() {
+	// Checks do not wait for one that lags or is slow while a quorum keeps up, so its credit is of no use.
+	keepsUp := func(e *Endpoint) bool {
+		return e.lags.least() <= s.checkLimit && !e.tooSlow(slowestRationed(s.checkLimit))
+	}
+	if prompt := counting.those(keepsUp); len(prompt) >= s.quorum() {
 		counting = prompt
 	}
 	orderCalls := s.orderCalls()
-	roomOf := func(e *Endpoint) int { return e.Budget.Room(kind, orderCalls, gatherings, now) }
+	roomOf := func(e *Endpoint) int { return e.Budget.Room(kind, orderCalls, now) }
 	slices.SortStableFunc(counting, func(a, b *Endpoint) int { return cmp.Compare(roomOf(b), roomOf(a)) })
 	room := roomOf(counting[min(s.quorum(), len(counting))-1])
 	for _, e := range counting {
@@ -98,9 +88,9 @@ func (s *Set) room(kind quota.Kind, gatherings float64, now time.Time) int {
 // CheckRoom returns how many new orders a signer may check now.
 func (s *Set) CheckRoom(signer common.Address, now time.Time) int {
 	in := s.intakes[signer]
-	room := s.room(quota.Check, in.gatherings(signer, now), now)
+	room := s.room(quota.Check, now)
 	if (in.full || in.fullUrgent >= urgentBacklog) && room > 0 {
-		room = max(room, s.worthwhile(signer))
+		room = max(room, s.worthwhile())
 	}
 	if in.held && room > 0 {
 		in.freshAt = s.freshen(now)
@@ -126,7 +116,7 @@ func (s *Set) freshen(now time.Time) (freshAt time.Time) {
 }
 
 // OrderTime is as in wire.Ready.
-func (s *Set) OrderTime() time.Duration {
+func (s *Set) OrderTime(now time.Time) time.Duration {
 	var accounts []*quota.Account
 	for _, e := range s.all {
 		if e.counts() {
@@ -136,11 +126,11 @@ func (s *Set) OrderTime() time.Duration {
 	if len(accounts) == 0 {
 		return 0
 	}
-	return time.Duration(float64(time.Second) / quota.OrdersPerSecond(accounts))
+	return time.Duration(float64(time.Second) / quota.OrdersPerSecond(accounts, now))
 }
 
 // RepairRoom returns how many signed calls may be checked and sent again now.
-func (s *Set) RepairRoom(now time.Time) int { return s.room(quota.Send, 0, now) }
+func (s *Set) RepairRoom(now time.Time) int { return s.room(quota.Send, now) }
 
 // AwaitQuota notes that a signed transaction waits for quota. Every leader hears of it, and meanwhile hands out only urgent orders.
 func (s *Set) AwaitQuota(now time.Time) {
@@ -155,7 +145,7 @@ func (s *Set) IsQuotaAwaited(now time.Time) bool {
 }
 
 // MaySweep reports whether a quorum has credit for what can wait.
-func (s *Set) MaySweep(now time.Time) bool { return s.room(quota.Sweep, 0, now) > 0 }
+func (s *Set) MaySweep(now time.Time) bool { return s.room(quota.Sweep, now) > 0 }
 
 // MostBlocks returns how many blocks to read at once, from one that is so far behind the head. A read that a quorum's budgets
 // cannot pay for in good time is given up, or its follower is replaced, and what it has spent is lost.
@@ -177,7 +167,7 @@ func (s *Set) MostBlocks(behind uint64) int {
 // Reserve keeps some of the CheckRoom for a check that begins, and for its sends.
 func (s *Set) Reserve(signer common.Address, count int, urgent bool, now time.Time) {
 	// A few orders that are tied to a lane, or wait for a source, go by themselves in any backlog.
-	in := intake{at: now, full: count > s.room(quota.Check, 0, now)/4*3 || !urgent && s.intakes[signer].full && s.isShort(now)}
+	in := intake{full: count > s.room(quota.Check, now)/4*3 || !urgent && s.intakes[signer].full && s.isShort(now)}
 	if in.full && urgent {
 		in.full, in.fullUrgent = false, s.intakes[signer].fullUrgent+1
 	}
@@ -198,6 +188,9 @@ func (p *Part) spare(now time.Time) {
 		return
 	}
 	slowest := p.limit / 2
+	if p.set.isShort(now) {
+		slowest = slowestRationed(p.limit)
+	}
 	// An endpoint that is wrong for a while leaves its work to the other two, which can then least afford repeats.
 	if p.heavy = p.hasLargeCarrier() && len(p.set.all.those((*Endpoint).Reachable)) > 2; p.heavy {
 		slowest = p.limit
@@ -217,6 +210,9 @@ func (p *Part) spare(now time.Time) {
 		p.sparedFor = repeatGap
 	}
 }
+
+// slowestRationed returns how long an endpoint may take of a check's limit, and still get its part while quotas are short.
+func slowestRationed(limit time.Duration) time.Duration { return limit * 3 / 4 }
 
 // leaveTo has the other endpoints asked only once the chosen have failed, disagreed or taken so long.
 func (p *Part) leaveTo(chosen panel, patience time.Duration) {

@@ -179,7 +179,7 @@ func TestAnExecutorWithASmallShareStillChecksABacklogInLargeBatches(t *testing.T
 	if r.pass(time.Second); r.CheckRoom(signer, r.now) < thriftyBatch/2 {
 		t.Errorf("it has room for %d", r.CheckRoom(signer, r.now))
 	}
-	if each := r.OrderTime(); each != 3*time.Second/(3*4000) {
+	if each := r.OrderTime(r.now); each != 3*time.Second/(3*4000) {
 		t.Errorf("two simulations and a send take %s of the quotas", each)
 	}
 	share.Limit = 10

@@ -36,13 +36,15 @@ func (r *rig) shareOf(calls float64) {
 	}
 }
 
-func TestOneOfManyExecutorsSpendsItsShareOfAllThreeQuotas(t *testing.T) {
+func TestChecksThatTakeTwoEndpointsSpendAllThreeQuotas(t *testing.T) {
 	const share, callsEach, seconds = 15, 5, 60
 	signer := common.Address{19: 255}
 	r := backlogged(t, signer)
+	for place := range r.all {
+		r.limit(place, share)
+	}
 	var spent float64
 	for range 20 * seconds {
-		r.shareOf(share)
 		if count := r.CheckRoom(signer, r.now); count > 0 {
 			r.Reserve(signer, count, false, r.now)
 			for _, e := range slices.SortedStableFunc(slices.Values(r.all), func(a, b *Endpoint) int { return richerFirst(a, b, r.now) })[:2] {

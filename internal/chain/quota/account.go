@@ -56,6 +56,8 @@ type Account struct {
 	// The last block had so many receipts of ours, and picks means that the next one's are to be picked.
 	ours  int
 	picks bool
+	// pickingSaves is the units that it would lately have saved on a block.
+	pickingSaves float64
 
 	// streak counts the last requests in a row that met a rate limit.
 	streak int
@@ -63,6 +65,7 @@ type Account struct {
 	// These are since the start.
 	through [Kinds]float64
 	refused float64
+	charged float64
 }
 
 // Limited reports whether the endpoint has a limit now.
@@ -71,7 +74,7 @@ func (a *Account) Limited() bool { return a.share.Limit > 0 }
 // Use returns the report for a pool, but for whose it is.
 func (a *Account) Use(now time.Time) wire.Use {
 	a.save(now)
-	use := wire.Use{Configured: a.Plan.PerSecond, CallWeight: a.Plan.callWeight(), Through: a.through, Refused: a.refused}
+	use := wire.Use{Configured: a.Plan.PerSecond, CallWeight: a.Plan.callWeight(), Through: a.through, Refused: a.refused, Charged: a.charged}
 	if a.share.Learnt {
 		use.Learnt = cmp.Or(a.share.Resume, a.share.Limit)
 	}
@@ -108,6 +111,11 @@ func (a *Account) take(share wire.Share, now time.Time) {
 	if !a.Limited() {
 		a.credit = [Kinds]float64{}
 	}
+	if share.CheckRate > 0 {
+		a.credit[Check] = share.Allowed - a.charged
+	} else if a.share.CheckRate > 0 {
+		a.credit[Check] = 0
+	}
 	if a.share = share; !share.SignedWait {
 		a.prepaid = 0
 	}
@@ -128,25 +136,26 @@ func (a *Account) rate(kind Kind) float64 {
 	return a.share.Rates[kind]
 }
 
-// gathering returns the credit that is worth waiting for in a backlog, since a check of one order costs almost as much as one of three.
-// All executors may spend theirs at the same moment, so together they hold no more than the provider saves up.
-func (a *Account) gathering() float64 {
-	return min(a.rate(Check), max(a.rate(Check)/4, a.share.Limit/20))
+// income returns the units a second by which a kind's credit grows.
+func (a *Account) income(kind Kind) float64 {
+	if purse(kind) == Check && a.share.CheckRate > 0 {
+		return a.share.CheckRate
+	}
+	return a.rate(kind)
 }
 
 // overdraft lets what one check has passed be sent at once. If it waited, it would need another check.
 func (a *Account) overdraft() float64 { return a.rate(Send)/2 + a.share.Limit/10 }
 
-// save adds the credit that has come due. A kind saves a second's worth at most, as providers do. Checks that wait save one burst more,
-// since a third endpoint's credit would otherwise be lost while the two that took the last check are repaid.
+// save adds the credit that has come due. A kind saves a second's worth at most, as providers do.
 func (a *Account) save(now time.Time) {
 	elapsed := max(now.Sub(a.creditAt).Seconds(), 0)
 	for kind := range Kinds {
 		most := a.rate(kind)
-		if kind == Check && now.Sub(a.heldAt[Check]) < heldLasts {
-			most += a.burst()
+		if kind == Check && a.share.CheckRate > 0 {
+			most = mostCredit(a.share.Limit)
 		}
-		a.credit[kind] = min(a.credit[kind]+elapsed*a.rate(kind), most)
+		a.credit[kind] = min(a.credit[kind]+elapsed*a.income(kind), most)
 	}
 	a.creditAt = now
 }
@@ -188,7 +197,7 @@ func (a *Account) ClearAt(kind Kind) time.Time {
 	if !a.Limited() || debt <= 0 {
 		return time.Time{}
 	}
-	return a.creditAt.Add(time.Duration(min(debt/a.rate(kind), memory.Seconds())*float64(time.Second)) + time.Millisecond)
+	return a.creditAt.Add(time.Duration(min(debt/a.income(kind), memory.Seconds())*float64(time.Second)) + time.Millisecond)
 }
 
 // Spend charges a request, unless it returns how long the request must wait before it asks again.
@@ -198,14 +207,15 @@ func (a *Account) Spend(kind Kind, units float64, now time.Time) (wait time.Dura
 		return min(a.ClearAt(kind).Sub(now), longestWait)
 	}
 	if purse(kind) == Check {
-		a.promised = max(a.promised-units, 0)
+		a.promised, a.charged = max(a.promised-units, 0), a.charged+units
+		a.checkCalls += units / a.Plan.callWeight()
 	}
-	if a.Limited() { // A check that began before a cut must not silence an executor for long.
-		mostDebt := 2*a.rate(kind) + a.share.Limit/4
+	if a.Limited() {
+		most := mostDebt(a.income(kind), a.share.Limit)
 		if kind == Follow || kind == Sweep { // These wait out their debts, and one request can be many seconds of a small quota.
-			mostDebt = max(mostDebt, units)
+			most = max(most, units)
 		}
-		a.credit[purse(kind)] = max(a.credit[purse(kind)]-units, -mostDebt)
+		a.credit[purse(kind)] = max(a.credit[purse(kind)]-units, -most)
 	}
 	return 0
 }
@@ -228,9 +238,6 @@ func (a *Account) Answered(kind Kind, through, refused float64, repeat bool) {
 		a.prepaid, a.through[Urgent], through = a.prepaid-paid, a.through[Urgent]+paid, through-paid
 	}
 	a.through[kind] += through
-	if purse(kind) == Check {
-		a.checkCalls += through / a.Plan.callWeight()
-	}
 }
 
 // MostCalls returns how many calls fit one request of a kind. A larger one would take the provider's credit from the other kinds.
@@ -242,13 +249,13 @@ func (a *Account) MostCalls(kind Kind) int {
 	return max(count(min(a.rate(kind), a.share.Limit)/2/a.Plan.callWeight()), fewest)
 }
 
-// OrderCalls returns what an order has lately added to a check, in calls of eth_call. It is too low where checks were refused or spared.
+// OrderCalls returns what an order has lately added to a check, in calls of eth_call. It is too low where checks were spared.
 func (a *Account) OrderCalls() float64 {
 	return max((a.checkCalls+firstOrderCalls)/(a.orders+1), 1)
 }
 
-// OrdersPerSecond returns how many orders some endpoints' quotas can check and send, if they do nothing else. It is infinite if one has no limit.
-func OrdersPerSecond(accounts []*Account) (orders float64) {
+// OrdersPerSecond returns how many orders some endpoints' quotas can check and send just now. It is infinite if one has no limit.
+func OrdersPerSecond(accounts []*Account, now time.Time) (orders float64) {
 	var calls float64
 	for _, a := range accounts {
 		if a.orders == 0 { // A burst's first checks go to every endpoint.
@@ -261,45 +268,52 @@ func OrdersPerSecond(accounts []*Account) (orders float64) {
 		if !a.Limited() {
 			return math.Inf(1)
 		}
-		orders += a.share.Limit / (max(calls, leastOrderCalls)*a.Plan.callWeight() + a.sendWeight())
+		cost := max(calls, leastOrderCalls) * a.Plan.callWeight()
+		if a.share.CheckRate == 0 {
+			orders += a.share.Limit / (cost + a.sendWeight())
+		} else {
+			orders += a.share.CheckRate * haste(a.Credit(Check, now), a.share.Limit) / cost
+		}
 	}
 	return orders
 }
 
-// BurstCalls returns how many calls one check may make, and leave the provider's credit to the others. It is infinite without a limit.
-func (a *Account) BurstCalls() float64 {
+// BurstOrders returns how many orders one check may hold, and leave the provider's credit to the others. So must their sends, which all go to
+// one endpoint. It is infinite without a limit.
+func (a *Account) BurstOrders(orderCalls float64) float64 {
 	if !a.Limited() {
 		return math.Inf(1)
 	}
-	return a.burst() / a.Plan.callWeight()
+	return min(batchPart*a.share.Limit/(orderCalls*a.Plan.callWeight()), batchPart*a.SendsPerSecond())
 }
 
-func (a *Account) burst() float64 { return a.share.Limit / 8 }
-
-// Room returns how many orders a kind has the credit to check. It is none until so many gatherings have been saved.
-func (a *Account) Room(kind Kind, orderCalls, gatherings float64, now time.Time) int {
+// Room returns how many orders a kind has the credit to check. It is none in debt.
+func (a *Account) Room(kind Kind, orderCalls float64, now time.Time) int {
 	if !a.Limited() {
 		return math.MaxInt
 	}
 	credit, cost := a.Credit(kind, now), orderCalls*a.Plan.callWeight()
-	if kind == Send {
-		cost += a.sendWeight()
-	} else {
-		credit = min(credit, a.rate(kind)) // What is saved beyond that is for the next check.
-	}
-	if credit < gatherings*a.gathering() {
+	switch {
+	case credit < 0:
 		return 0
+	case kind == Send:
+		cost += a.sendWeight()
+	default: // Every executor sees the checks' credit, and all may get orders at once.
+		credit = min(credit, a.rate(kind), batchPart*a.share.Limit)
 	}
 	return max(count(credit/cost), 1)
 }
 
-// Promise keeps the credit for a check that begins.
+// Promise keeps the credit for a check that begins. If the common credit is well short of full, a leader holds orders back until that one is paid for.
 func (a *Account) Promise(orders int, urgent bool, now time.Time) {
 	if now.Sub(a.promisedAt) >= promiseLasts {
 		a.promised = 0
 	}
 	a.promised, a.promisedAt, a.urgent = a.promised+float64(orders)*a.OrderCalls()*a.Plan.callWeight(), now, urgent
 	a.checkCalls, a.orders = costMemory*a.checkCalls, costMemory*a.orders+float64(orders)
+	if a.share.CheckRate > 0 && a.Credit(Check, now) < plentyOf(a.share.Limit) {
+		a.Hold(Check, now.Add(time.Duration(min(a.promised/a.share.CheckRate, 1)*float64(time.Second))))
+	}
 }
 
 // Prepay has a check that begins while signed transactions wait pay for its own sends. Those would otherwise keep the credit
@@ -309,6 +323,7 @@ func (a *Account) Prepay(sends float64, now time.Time) {
 		a.save(now)
 		units := sends * a.sendWeight()
 		a.credit[Check], a.credit[Send], a.prepaid = a.credit[Check]-units, a.credit[Send]+units, a.prepaid+units
+		a.charged += units
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-func TestReceiptsArePickedWhereThatHalvesWhatAQuotaPays(t *testing.T) {
+func TestReceiptsArePickedWhereAQuotaPaysLessForThat(t *testing.T) {
 	const fast, slow = 200 * time.Millisecond, 12 * time.Second
 	weighted := Plan{PerSecond: 1e6, Weights: map[string]float64{"eth_getblockreceipts": 500, OtherMethods: 20}}
 	for name, c := range map[string]struct {
@@ -18,8 +18,8 @@ func TestReceiptsArePickedWhereThatHalvesWhatAQuotaPays(t *testing.T) {
 		picks, starved bool
 	}{
 		"no limit is known":    {Plan{}, 0, fast, 0, false, false},
-		"an ordinary provider": {Plan{}, 10_000, fast, 11, true, false},
-		"many of ours":         {Plan{}, 10_000, fast, 12, false, false},
+		"an ordinary provider": {Plan{}, 10_000, fast, 23, true, false},
+		"many of ours":         {Plan{}, 10_000, fast, 24, false, false},
 		"a tenth of its quota": {Plan{}, 1000, fast, 0, true, true},
 		"slow blocks":          {Plan{}, 1000, slow, 0, false, false},
 		"weights are given":    {weighted, 1e6, fast, 3, true, false},
@@ -34,5 +34,21 @@ func TestReceiptsArePickedWhereThatHalvesWhatAQuotaPays(t *testing.T) {
 		if time.Duration(min(a.MostBlocks(), 100))*c.blockTime < time.Second {
 			t.Errorf("%s: following's floor pays for only %d blocks a second", name, a.MostBlocks())
 		}
+	}
+}
+
+func TestABlockIsLookedAtFirstWhereFullAndEmptyOnesTakeTurns(t *testing.T) {
+	var a Account
+	a.Shared(wire.Share{Limit: 10_000}, time.Unix(1e9, 0))
+	picksAfter := func(ours ...int) bool {
+		for range 5 * blockMemory {
+			for _, count := range ours {
+				a.Followed(count)
+			}
+		}
+		return a.ChoosePicking(200 * time.Millisecond)
+	}
+	if !picksAfter(0, 30) || picksAfter(30) {
+		t.Errorf("it would save %.0f units on a block", a.pickingSaves)
 	}
 }

@@ -87,6 +87,9 @@ type estimate struct {
 	onTrial bool
 	episode episode
 	lapse   lapse
+	// shown is history's least limit as of the last refusal.
+	history history
+	shown   float64
 
 	borne   float64
 	borneAt time.Time
@@ -155,12 +158,15 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 	}
 	calm := now.Sub(e.refusedAt)
 	if round.refused > 0 {
-		e.refusedAt = now
+		e.refusedAt, e.shown = now, max(e.shown, e.history.leastLimit(now))
 	}
 	next := e.phase
 	switch {
 	case e.phase == easing && e.hasSaved(round, now):
 		next = watching
+	case round.refused > 0 && e.phase != easing && e.isConfirmed(calm >= trueCalm || e.phase == measuring && e.afterCalm, now):
+		e.rise, e.onTrial, e.afterCalm = 0, false, false
+		next = e.find(e.shown, now)
 	case e.phase == watching && round.refused > 0:
 		e.afterCalm = calm >= trueCalm
 		next = measuring // This round may have spent the provider's credit, and so shows too much.
@@ -180,6 +186,9 @@ func (e *estimate) add(round tally, least float64, now time.Time) {
 // begin opens a window.
 func (e *estimate) begin(next phase, now time.Time) {
 	e.phase, e.since, e.tally, e.flow = next, now, tally{}, 0
+	if next != measuring {
+		e.shown = 0
+	}
 }
 
 func (e *estimate) measured(least float64, now time.Time) (next phase) {
@@ -194,17 +203,37 @@ func (e *estimate) measured(least float64, now time.Time) (next phase) {
 	case known && !outgrown && e.flow < e.found && share < manyRefused:
 		return watching // A provider that saves up little refuses bursts, and stands idle between them.
 	case !known:
-		e.best = 0
+		if e.best = 0; e.shown >= e.flow/mostAbove {
+			e.flow = min(max(e.flow, e.shown), lateReports*e.shown, mostAbove*e.flow)
+		}
 	}
 	foundAgain := known && max(e.flow/e.found, e.found/e.flow) <= alike
 	e.onTrial, e.afterCalm = !e.afterCalm || !foundAgain && e.flow <= alike*e.usual, false
 	if e.rise = 0; foundAgain {
 		e.flow = max(e.flow, headroom*min(e.found, e.usual)) // Executors back off while it is measured, so it can be far too low.
+		e.flow = min(e.flow, max(e.found, e.shown))
 		e.rise = max(e.flow-e.found, 0)
 	}
-	e.inherited = false
-	e.found, e.best, e.foundAt, e.episode = e.flow, max(e.best, e.flow), now, episode{refusedAt: now}
+	return e.find(e.flow, now)
+}
+
+func (e *estimate) find(limit float64, now time.Time) (next phase) {
+	e.inherited, e.history = false, nil
+	e.found, e.best, e.foundAt, e.episode = limit, max(e.best, limit), now, episode{refusedAt: now}
 	return easing
+}
+
+// isConfirmed reports whether refusals have come about where the found limit would bring them. They need not go on to be measured.
+// Those that never ceased show that only once the budget is far past it, since a provider that saves up little refuses bursts at any rate.
+func (e *estimate) isConfirmed(afterCalm bool, now time.Time) bool {
+	switch grown := e.grown(now); {
+	case e.found == 0, e.borne != 0, e.shown > mostAbove*e.found:
+		return false
+	case afterCalm && grown >= e.level() && e.shown >= headroom*e.found:
+		return true
+	default:
+		return !e.onTrial && grown >= mostAbove*e.found && e.shown >= e.found/alike
+	}
 }
 
 // hasSaved takes a round of easing.

@@ -10,12 +10,14 @@ import "time"
 const (
 	// calmAfter is how long no call must have been refused, and no order have waited, for a limit to lapse.
 	calmAfter = 600 * time.Millisecond
+	// sendsSettle is how long lanes whose sends have waited may take no orders, while they check those calls again.
+	sendsSettle = time.Second
 	// remembered is how long a limit that has lapsed is kept, unless it is on trial.
 	remembered = 10 * time.Minute
 )
 
-// demand says whether the budget has just held back checks or sends, urgent checks, and any work at all.
-type demand struct{ orders, urgent, any bool }
+// demand says whether the budget has just held back checks or sends, sends, urgent checks, and any work at all.
+type demand struct{ orders, sends, urgent, any bool }
 
 // lapse is what decides whether a found limit still holds.
 type lapse struct {
@@ -33,7 +35,7 @@ type lapse struct {
 
 func (l *lapse) hasCome() bool { return l.boost > 0 }
 
-// raise doubles the budget once a round's worth of it has got through. Lanes save up before they check, so waiting alone shows too little.
+// raise doubles the budget once a round's worth of it has got through. Waiting alone shows too little.
 func (l *lapse) raise(through, worth float64) {
 	if l.spent += through; l.spent >= worth {
 		l.boost, l.spent = 2*l.boost, l.spent-worth
@@ -44,7 +46,9 @@ func (l *lapse) raise(through, worth float64) {
 func (e *estimate) review(round tally, held demand, lasted time.Duration, now time.Time) {
 	l, most := &e.lapse, alike*e.found
 	l.excess = max(l.excess+round.through-most*lasted.Seconds(), 0)
-	if round.refused > 0 || held.orders {
+	if held.sends {
+		l.neededAt = now.Add(sendsSettle)
+	} else if (round.refused > 0 || held.orders) && now.After(l.neededAt) {
 		l.neededAt = now
 	}
 	// A passing trouble leaves a backlog too, so one on trial is put to the test as soon as the provider has saved up again.

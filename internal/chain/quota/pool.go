@@ -33,6 +33,7 @@ type Pool struct {
 	// limit is zero if there is none. learnt means that it is not the configured one.
 	limit  float64
 	learnt bool
+	checks commonCredit
 }
 
 // member is an executor, as the pool knows it.
@@ -64,6 +65,7 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 		through := max(use.Through[kind]-m.last.Through[kind], 0)
 		m.spent[kind], p.round.through = m.spent[kind]+through, p.round.through+through
 	}
+	p.checks.spend(max(charged(use)-charged(&m.last), 0), p.limit, now)
 	m.last, m.heardAt = *use, now
 	roundEnds := now.Sub(p.roundAt) >= roundPeriod
 	if roundEnds {
@@ -73,10 +75,14 @@ func (p *Pool) Hear(name string, use *wire.Use, now time.Time) wire.Share {
 		p.chooseLimit(now)
 		p.divide(now)
 	}
-	return wire.Share{
+	share := wire.Share{
 		ChainID: use.ChainID, Place: use.Place, Limit: p.limit, Learnt: p.learnt, Rates: m.rates, SignedWait: p.SignedWait(now),
 		Resume: p.estimate.resume(now),
 	}
+	if p.isTrusted() {
+		share.CheckRate, share.Allowed = p.checks.rate, use.Charged+p.creditOf(m)
+	}
+	return share
 }
 
 func (p *Pool) endRound(least float64, now time.Time) {
@@ -86,6 +92,7 @@ func (p *Pool) endRound(least float64, now time.Time) {
 	for _, m := range p.members {
 		waits := &m.last.Held
 		held.orders = held.orders || waits[Send] || waits[Urgent] || waits[Check]
+		held.sends = held.sends || waits[Send]
 		held.urgent = held.urgent || waits[Urgent]
 		held.any = held.any || slices.Contains(waits[:], true)
 		for kind := range Kinds {
@@ -97,7 +104,10 @@ func (p *Pool) endRound(least float64, now time.Time) {
 		p.estimate.levelOff(p.roundAt, now)
 	}
 	p.estimate.review(p.round, held, now.Sub(p.roundAt), now)
-	p.estimate.add(p.round, least, now)
+	p.estimate.history.add(p.round.through, p.roundAt)
+	if p.estimate.add(p.round, least, now); p.estimate.phase == easing && p.round.refused > 0 {
+		p.checks.credit = min(p.checks.credit, 0) // The provider has none.
+	}
 	p.roundAt, p.round = now, tally{}
 }
 
@@ -122,15 +132,16 @@ func (m *member) want(kind Kind) float64 {
 
 // divide gives each kind its floor, and then the rest in order. Under a small limit, what is signed goes before following.
 func (p *Pool) divide(now time.Time) {
-	var wanted, assured [Kinds]float64
+	var wanted, used, assured [Kinds]float64
 	left := p.limit
 	for kind := range Kinds {
 		for _, m := range p.members {
-			wanted[kind] += m.want(kind)
+			wanted[kind], used[kind] = wanted[kind]+m.want(kind), used[kind]+m.use[kind]
 		}
 		assured[kind] = min(wanted[kind], floors[kind]*p.limit)
 		left -= assured[kind]
 	}
+	p.checks.yields = math.IsInf(wanted[Urgent], 1) && used[Check] >= floors[Check]*p.limit/2 // Their use halves between two batches.
 	served := [Kinds]Kind{Follow, Send, Urgent, Check, Heads, Sweep}
 	if p.limit < smallCalls*p.members[0].last.CallWeight && p.SignedWait(now) {
 		served[0], served[1] = Send, Follow
@@ -139,7 +150,15 @@ func (p *Pool) divide(now time.Time) {
 		available := assured[kind] + left
 		given := min(wanted[kind], available)
 		left = available - given
-		p.divideKind(kind, given, max(available, floors[kind]*p.limit))
+		available = max(available, floors[kind]*p.limit)
+		p.divideKind(kind, given, available)
+		switch kind {
+		case Urgent:
+			p.checks.rate = given
+		case Check:
+			p.checks.rate += available
+		default:
+		}
 	}
 }
 

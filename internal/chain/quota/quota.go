@@ -2,7 +2,7 @@
 // It does no I/O, reads no clock and takes no lock.
 //
 // Each executor keeps an Account of each endpoint, and reports it with its heartbeats. A leader keeps a Pool, which
-// learns the limit from all their refusals, and answers with each one's share. An executor that gets no answer keeps
+// learns the limit from all their refusals, and answers with each one's share and the checks' common credit. An executor that gets no answer keeps
 // a pool of its own. Nothing here is stored, and no promise rests on it.
 package quota
 

@@ -2,7 +2,9 @@ package quota
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -25,11 +27,42 @@ type cluster struct {
 	owed            [Kinds]float64
 	// mostOrders is the largest batch, and urgent the lanes whose batches are.
 	mostOrders, urgent int
-	gatherings         [16]float64
 	unsent             [16]int
+	// Those are of two shards. Each one's leader hands out batches in turn, and no faster than they are paid for.
+	shards [2]shard
 
 	through [Kinds]float64
 	refused float64
+}
+
+type shard struct {
+	paidAt time.Time
+	// waiting are the lanes that have room, oldest first.
+	waiting []int
+}
+
+// hands reports whether the leader gives a batch to a lane that has room for so many orders.
+func (s *shard) hands(lane, orders int, a *Account, mostOwed time.Duration, now time.Time) bool {
+	perSecond := OrdersPerSecond([]*Account{a}, now)
+	if orders == 0 || math.IsInf(perSecond, 1) {
+		s.waiting = slices.DeleteFunc(s.waiting, func(i int) bool { return i == lane })
+		return orders > 0
+	}
+	if !slices.Contains(s.waiting, lane) {
+		s.waiting = append(s.waiting, lane)
+	}
+	const ahead = 250 * time.Millisecond
+	owed := max(s.paidAt.Sub(now), 0)
+	if owed > ahead || !slices.Contains(s.waiting[:min(len(s.waiting), 4)], lane) {
+		return false
+	}
+	s.waiting = slices.DeleteFunc(s.waiting, func(i int) bool { return i == lane })
+	cost := time.Duration(float64(orders) / perSecond * float64(time.Second))
+	if cost >= ahead/2 {
+		owed = ahead
+	}
+	s.paidAt = now.Add(min(owed+cost, mostOwed))
+	return true
 }
 
 func newCluster(perSecond float64) *cluster {
@@ -67,20 +100,20 @@ func (c *cluster) work(i int, a *Account) {
 		c.unsent[i] -= int(c.request(a, Send, float64(50*a.Sends(c.unsent[i], c.now))) / 50)
 		return
 	}
-	room := a.Room(Check, a.OrderCalls(), c.gatherings[i], c.now)
-	orders, kind := min(room, c.mostOrders), Check
+	room := a.Room(Check, a.OrderCalls(), c.now)
+	orders, kind, leader, mostOwed := min(room, c.mostOrders), Check, &c.shards[0], time.Second
+	if room > 0 {
+		orders = max(orders, int(min(a.BurstOrders(a.OrderCalls()), float64(c.mostOrders))))
+	}
 	if i < c.urgent {
-		kind = Urgent
+		kind, leader, mostOwed = Urgent, &c.shards[1], time.Second/2
 	}
 	if room == 0 { // As a lane's endpoints do, whether or not it has orders.
 		a.Hold(Check, c.now)
 	}
-	if orders == 0 {
+	paced := c.pool != nil && (kind == Check || Pools{0: c.pool}.ShareCredit())
+	if paced && !leader.hands(i, orders, a, mostOwed, c.now) || orders == 0 {
 		return
-	}
-	c.gatherings[i] = 0
-	if orders < c.mostOrders {
-		c.gatherings[i] = 0.5 + float64(i)/32
 	}
 	a.Promise(orders, kind == Urgent, c.now)
 	if units := float64(78 * orders); c.request(a, kind, units) == units {

@@ -52,7 +52,7 @@ func (c *Client) Reserve(signer common.Address, count int, urgent bool) {
 
 // OrderTime is as in wire.Ready.
 func (c *Client) OrderTime() (each time.Duration) {
-	c.locked(func(time.Time) { each = c.set.OrderTime() })
+	c.locked(func(now time.Time) { each = c.set.OrderTime(now) })
 	return each
 }
 

@@ -25,7 +25,7 @@ func TestPickedReceiptsAreThoseOfTheWholeBlockForAFractionOfItsUnits(t *testing.
 			"two of ours":              {scanner{c.Client, e, ours, Shards{}}, 500, 60},
 			"another shard's":          {scanner{c.Client, e, map[common.Address]bool{echo: true}, Shards{Of: map[common.Address]int{testSigner: 1}}}, 500, 60},
 			"none of ours":             {scanner{c.Client, e, map[common.Address]bool{echo: true}, Shards{}}, 500, 20},
-			"whole blocks cost little": {scanner{c.Client, e, ours, Shards{}}, 100, 100},
+			"whole blocks cost little": {scanner{c.Client, e, ours, Shards{}}, 50, 50},
 		} {
 			c.SetPlans(map[int]quota.Plan{0: {PerSecond: 1e9, Weights: map[string]float64{"eth_getblockreceipts": test.whole, quota.OtherMethods: 20}}})
 			spent := func() (units float64) {

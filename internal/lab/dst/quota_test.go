@@ -149,7 +149,7 @@ func (h *heldLane) RoundTrip() time.Duration { return h.set.RoundTrip() }
 
 func (h *heldLane) Since(at time.Time) (uint64, bool) { return h.set.Since(at) }
 
-func (h *heldLane) OrderTime() time.Duration { return h.set.OrderTime() }
+func (h *heldLane) OrderTime() time.Duration { return h.set.OrderTime(h.clock()) }
 
 func (h *heldLane) SendRoom() int { return h.set.RepairRoom(h.clock()) }
 

@@ -72,6 +72,7 @@ func (l *Leader) reviewQueues() {
 		if rules := l.ownRules(c); rules != nil {
 			c.queue.Ceiling = rules.Ceilings.Call
 		}
+		c.queue.OneCredit = l.quotas[c.state.ID].ShareCredit()
 		c.sifting.callTime = l.quotas[c.state.ID].CallTime(l.quotaClock())
 		if l.schedule.Tick(c.queue, l.now) {
 			for _, ln := range c.lanes {

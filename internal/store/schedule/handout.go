@@ -482,8 +482,9 @@ func (s *Scheduler) Ready(ln *Lane, r *wire.Ready, now Clock) {
 	if ln.batch != nil && ln.batch.id != r.Batch {
 		return // It crossed a batch on its way, and another will follow that.
 	}
+	ln.chain.hearPace(r.OrderTime, ln.batch != nil)
 	s.release(ln, r.Verdicts)
-	ln.room, ln.chain.orderTime = r.Room, r.OrderTime
+	ln.room = r.Room
 }
 
 // Reset takes a lane's batch back, because its holder has changed.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // A check must reach the journal within max_check_age. Two things keep it so. A window on the orders in
@@ -22,9 +21,6 @@ const (
 	fullCarrier = 64
 	// roomyBatch is the size from which a batch's own work may be what makes it slow.
 	roomyBatch = 48
-	// quotaAhead is how much of the quotas may be handed out at once. Providers save up about a second's worth.
-	// longestUnpaid keeps a wrong estimate from holding a chain for long.
-	quotaAhead, longestUnpaid = 250 * time.Millisecond, time.Second
 	// cycleSmoothing is how many batches the estimate of their duration spans.
 	cycleSmoothing = 16
 	// lateSplit is into how many batches the orders of one that ran out of time are split.
@@ -44,8 +40,7 @@ type pacing struct {
 	// cycle is how long a lane usually takes over a batch.
 	cycle time.Duration
 	pacer Pacer
-	// orderTime is as a lane last gave it. The endpoints' quotas will have paid for all that is handed out by paidAt.
-	orderTime, paidAt time.Duration
+	quotaDebt
 	// lastLane is the index of the lane that got the last batch.
 	lastLane int
 	// tiedWent means that the last turn between tied orders and the lines went to a tied one.
@@ -64,23 +59,11 @@ type pacing struct {
 	gasWindow         gasWindow
 }
 
-// charge takes account of a batch that goes out. Each executor spends its part of a quota in lumps, and only the leader can keep those apart.
+// charge takes account of a batch that goes out.
 func (p *pacing) charge(b *batch) {
-	p.Owe(b.slots(), b.handedAt)
+	p.oweFor(b)
 	b.simulated = b.simulatedGas()
 	p.gasWindow.handed(b)
-}
-
-// Owe takes account of slots that are to be checked and sent.
-func (p *pacing) Owe(slots int, now time.Duration) {
-	p.paidAt = min(max(p.paidAt, now)+time.Duration(slots)*p.orderTime, now+longestUnpaid)
-}
-
-// refund takes account of a plain order, if its lane has given it back unchecked. verdict may be nil.
-func (p *pacing) refund(b *batch, t *Ticket, verdict *wire.Verdict) {
-	if t.state == inHand && len(b.carriers) == 0 && (verdict == nil || verdict.Early) {
-		p.paidAt -= p.orderTime
-	}
 }
 
 // pacedUntil returns when the next batch may go.
@@ -89,16 +72,13 @@ func (c *Chain) pacedUntil() (until time.Duration) {
 		until = c.nextAt
 	}
 	if c.lines[order.Urgent].ready == 0 {
-		until = max(until, c.paidAt-quotaAhead)
+		return max(until, c.paidAt-quotaAhead)
 	}
-	return until
+	return max(until, c.urgentPaidAt-quotaAhead)
 }
 
 // Cycle returns how long a lane usually takes over a batch.
 func (p *pacing) Cycle() time.Duration { return p.cycle }
-
-// OrderTime is as in wire.Ready.
-func (p *pacing) OrderTime() time.Duration { return p.orderTime }
 
 func parts(lanes int) int { return min(max(lanes, 1), windowParts) }
 

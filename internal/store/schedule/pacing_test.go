@@ -41,11 +41,11 @@ func TestBatchesAreSpacedByTheQuotasButUrgentOrdersAreNot(t *testing.T) {
 		return len(r.handed)
 	}
 	r.flood("flood", 1000, order.Spec{})
-	if first, later := handedAfter(0), handedAfter(100*time.Millisecond); first != 2 || later != 3 {
-		t.Fatalf("%d batches went at once, and %d within 100 ms", first, later)
+	if first, later := handedAfter(0), handedAfter(100*time.Millisecond); first != 1 || later != 1 || handedAfter(100*time.Millisecond) != 2 {
+		t.Fatalf("%d batches went at once, %d within 100 ms and %d within 200", first, later, len(r.handed))
 	}
 	r.submit(order.Spec{Key: "urgent", Priority: order.Urgent})
-	if handedAfter(0) != 4 {
+	if handedAfter(0) != 3 {
 		t.Errorf("with an urgent order, %d have gone", len(r.handed))
 	}
 }

@@ -21,7 +21,7 @@ const (
 	steadyMemory  = 20 * time.Second
 	signedSeconds = 15
 	// learningOrders is how many must have been signed too. Behind a tiny quota, the first few say little of the pace.
-	learningOrders = 32
+	learningOrders = 56
 	// longestDry is how long orders may wait with none signed before no time is promised.
 	longestDry = 3 * time.Second
 	// A queue is backed up once it has waited backedUpAfter for checks and signatures, and would take backedUpFor to drain.
