@@ -9,7 +9,7 @@
 - An operation fired 6,000 stops, which was 70 to 150 ms of CPU. With a third of a core and a collection under way, entries took 300 to 500 ms, and some over a second.
 - One call applied all the entries that had committed, and was timed as a whole. Each also waits for the store's lock, behind a new leader's review of its queue.
 
-**Fix.** An operation [fires 2,000](firing.md), each for a third of the CPU. A leader is given its entries one at a time, and each is timed by itself. One that hangs is noticed as soon as before.
+**Fix.** An operation [fires 2,000](firing.md), each for half the CPU. A leader is given its entries one at a time, and each is timed by itself. One that hangs is noticed as soon as before.
 
 **What failed.** I first had the core make a task of each entry. `TestAStarvedShardKeepsItsLeader` then applied too few, since its machine is as slow for one as for many. So the task stays whole, and the node splits it.
 
@@ -22,5 +22,6 @@
 | Now, plain and guarded | 0 and 0 | 361 and 425 ms |
 
 **Cost.** A leader whose every entry is slow, but under 625 ms, now stays. A host can still starve one past that, and the shard then [lengthens its timeouts](elections.md#backing-off).
+One of [nine later runs](firing.md) still had an election. Its cause is not known.
 
 **Tests.** `TestALeaderIsStalledByOneSlowEntryAndNotByTheirSum`, and `TestAnOperationFiresTheFirstArmedStopsOfTheIndex` for the bound. The machine in the replica's tests refuses several entries while it leads.
