@@ -21,7 +21,7 @@ That election was not traced, and its logs are gone. An earlier machine gave the
 | They trade, guarded and plain. One plain run was still firing. | 0.41, 0.40; 0.57, 0.80 |
 | Killed halfway through the firing, on four busy cores | 1.47 |
 
-[Bug 832's fix](bug-832-a-new-leader-and-a-long-queue.md) had already met that target. Leaders that resigned with no fault had three causes: bugs [1020](bug-1020-a-firing-on-a-starved-host.md), [1021](bug-1021-witnesses-in-line-for-the-lock.md) and [1022](bug-1022-reads-of-ended-orders.md).
+[Bug 832's fix](bug-832-a-new-leader-and-a-long-queue.md) had already met that target. Leaders that resigned with no fault had three causes: bugs [1020](bug-1020-a-firing-on-a-starved-host.md), [1021](bug-1021-witnesses-in-line-for-the-lock.md) and [1022](bug-1022-reads-of-ended-orders.md), which is open.
 
 ```sh
 go test ./internal/store -run '^$' -bench Firing -benchtime 500000x             # the leader's lock alone

@@ -28,8 +28,6 @@ const (
 	// maxRequestBytes is the size past which an entry takes no more of clients' requests. Accepted orders wait for every entry in flight, and
 	// their checks age meanwhile, so a flood of new ones must wait outside the log.
 	maxRequestBytes = 192 << 10
-	// diskReadsPerEntry take a few milliseconds.
-	diskReadsPerEntry = 64
 	// An entry takes pacedBytes of blocks, which is about one full part, and a share of its other bytes
 	// more. That is about four receipts for each order that passes through it, so following keeps up.
 	pacedBytes = 24 << 10
@@ -86,19 +84,6 @@ func (l *Leader) propose(op ledger.Op, then func(ledger.Outcome)) {
 // proposeRequest queues a client's operation, behind the cluster's own.
 func (l *Leader) proposeRequest(op ledger.Op, then func(ledger.Outcome)) {
 	l.enqueue(&l.proposals.requests, op, nil, then)
-}
-
-// proposeGet queues the read of one order. One that is not in memory counts as a share of an entry's requests, since the disk is read under the store's lock.
-func (l *Leader) proposeGet(key string, then func(ledger.Outcome)) {
-	var op ledger.Op
-	if l.ledger.MayLookUp() {
-		op.LookUp = key
-	}
-	l.proposeRequest(op, then)
-	if p, share := &l.proposals, l.requestBytes()/diskReadsPerEntry; l.ledger.Cached(key) == nil {
-		p.requests[len(p.requests)-1].size += share
-		p.pendingBytes += share
-	}
 }
 
 func (l *Leader) enqueue(list *[]proposal, op ledger.Op, early []*schedule.Ticket, then func(ledger.Outcome)) {

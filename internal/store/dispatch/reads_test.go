@@ -5,11 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// Bug 1022.
-func TestAnEntryHasFewReadsThatNeedTheDisk(t *testing.T) {
+func TestOpenBug1022AnEntryHasFewReadsThatNeedTheDisk(t *testing.T) {
+	knownbug.Expect(t, 1022, `on disk: true. An entry has 1000 reads, and 1000 have`)
 	const orders = 1000
 	for onDisk, want := range map[bool][2]int{true: {32, 64}, false: {orders, orders}} {
 		s := startedShard(t)

@@ -48,8 +48,8 @@ func (l *Leader) request(s *session, r *wire.Request) {
 		l.propose(ledger.Op{Configure: r.Configure}, func(out ledger.Outcome) { l.configured(s, r, out) })
 	case r.Overview, r.Stopped: // A pause reads one first, and must not wait behind a flood of orders.
 		l.propose(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
-	case r.Get != nil:
-		l.proposeGet(r.Get.Key, func(ledger.Outcome) { l.read(s, r) })
+	case r.Get != nil && l.ledger.MayLookUp():
+		l.proposeRequest(ledger.Op{LookUp: r.Get.Key}, func(ledger.Outcome) { l.read(s, r) })
 	default:
 		l.proposeRequest(ledger.Op{}, func(ledger.Outcome) { l.read(s, r) })
 	}

@@ -46,20 +46,12 @@ type entry struct {
 
 // Order returns the order saved under a key, or nil.
 func (l *Ledger) Order(key string) *order.Order {
-	if o := l.Cached(key); o != nil {
-		return o
-	}
-	return l.order(readID(l.disk, key))
-}
-
-// Cached is Order, but returns nil for one that only the disk has. Replicas differ in that.
-func (l *Ledger) Cached(key string) *order.Order {
 	for id := range l.orders.byKey.Find(keyindex.Hash(key)) {
 		if o := l.order(id); o.Spec.Key == key {
 			return o
 		}
 	}
-	return nil
+	return l.order(readID(l.disk, key))
 }
 
 func (l *Ledger) order(id order.ID) *order.Order {
