@@ -62,7 +62,7 @@ The leader's width is a `halving.Limit` beside the two that size a company. It i
 | Of those 54, left unreached behind one that burns its limit | 6 | 19 |
 | The least balance that signs a member | The same | The same |
 
-A key that is short of funds keeps fewer carriers open. The end of a full block loses 2,000,000 gas of room. A rise of over 64 times within a call's minute can price out a wide carrier where a narrow one would have gone.
+A key that is short of funds keeps fewer carriers open. The end of a full block [loses 2,000,000 gas of room](ends-of-blocks.md). A rise of over 64 times within a call's minute can price out a wide carrier where a narrow one would have gone.
 Under the nodes' cap of one coin, a lone member has its wide limit up to 4.6 gwei and a full carrier up to 1.4. So **on Ethereum in a dear cascade, the threshold has not moved.**
 
 ## Plain orders keep their limits

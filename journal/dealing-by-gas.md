@@ -33,3 +33,14 @@ A heavy check now has each near endpoint polled, if its last poll is 5 s and fiv
 **Not chosen.** Going by the time of checks needs no poll, but a heavy check is slow on an own node too.
 
 **Tests.** `TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProviders` and `TestLargeCarriersAreSoonSpreadOverEndpointsThatWereNearAtTheirLastPoll`.
+
+## On a quiet machine
+
+These are the p99 of `R2` in seconds, with seeds 640102 to 640104, in two sittings. The later build has both changes, and [a new law for the window](a-mark-for-each-batch.md) and quicker firing too, so it does not show what each gains.
+
+| | 81514072 | 08a8f0ff | Limit | Target |
+|---|---|---|---|---|
+| Nitro | 14.6, 14.9, 14.2 | 13.1, 12.6, 12.8 | 12.2 | 12, missed |
+| Base | 13.5, 13.5, 12.9 | 13.5, 12.5, 12.5 | 12.2 | 11.6, missed |
+
+With only the first change, Nitro took 14.4, 15.3, 13.7 and 15.3 s there, but that build also had [larger carriers](ends-of-blocks.md).

@@ -18,7 +18,7 @@ const (
 	// A full carrier's members use one part in carrierPart of a block, and at most mostCarrierGas.
 	carrierPart, mostCarrierGas = 8, 5e6
 	// Nor do they use over one part in maxGasPart of max_gas, so that the largest of mixedSizes fits with its headroom.
-	maxGasPart = 10.0 / 3
+	maxGasPart = 3
 	// carrierBytes lets two carriers into a block of Arbitrum, or more if their members share conditions.
 	carrierBytes = 45_000
 	// An enforced condition counts for one part in enforcedPart of its bytes.
@@ -33,13 +33,7 @@ const (
 
 // mixedSizes are the multiples of a full carrier that a backlog's batches get in turn. The large ones save gas and calls,
 // and the small ones fill the ends of blocks. See journal/filling-blocks-with-carriers.md.
-var mixedSizes = []float64{1.75, 1.25, 1.75, 0.5}
-
-// finerSizes take their place while deepBlocks of gas are out. A miner then has the choice that they need, and the longer checks
-// of the largest hold nothing up. See journal/ends-of-blocks.md.
-var finerSizes = []float64{2, 1, 2, 0.5, 2, 0.25}
-
-const deepBlocks = 3
+var mixedSizes = [...]float64{1.75, 1.25, 1.75, 0.5}
 
 // carrying is a chain's account of its guarded orders.
 type carrying struct {
@@ -132,12 +126,8 @@ func (f *filling) beginCarriers(first *Ticket) {
 	c := f.lane.chain
 	largest := f.carrierGas
 	if c.backlog && first.priority() != order.Urgent {
-		sizes := mixedSizes
-		if f.usage.gas >= deepBlocks*c.market.Limit && f.usage.working >= len(finerSizes) {
-			sizes = finerSizes
-		}
-		largest *= slices.Max(sizes)
-		f.carrierGas *= sizes[c.carrying.mixed%len(sizes)]
+		largest *= slices.Max(mixedSizes[:])
+		f.carrierGas *= mixedSizes[c.carrying.mixed%len(mixedSizes)]
 		c.carrying.mixed++
 	}
 	inWindow := max(math.Floor(c.gasWindow.most()/gasWindowParts/largest), f.laneShare(first))
