@@ -43,7 +43,7 @@ A small model of the miner searched some thousands of lists of sizes. It takes e
 | Sizes of 1.75, 0.75, 1.75, 0.375 and 1.75 | Arbitrum 18.0 and 17.8 s, for 17.8 and 17.8. `R7` with quick blocks 13.0 and 12.1 s, for 12.1 and 12.3. The model had promised 1 to 3%. | No gain |
 | 1.75, 1, 1.75, 0.5, 1.75 and 0.25 | Arbitrum 17.5 and 17.8 s, with 0.5% more gas | Too little |
 | 2, 1, 2, 0.5, 2 and 0.25, on the quiet machine | Arbitrum 18.0, 18.0, 18.8 and 17.5 s, for 18.0, 17.6, 18.8 and 17.8. Base 13.3 to 13.4 s, for 12.4 to 12.7. | Larger checks leave providers idle |
-| The same, only while three blocks of gas are out | See below | Lost |
+| The same, only while three blocks of gas are out (4af4cfc4) | See below | Lost |
 | A wei more tip for larger carriers, so that small ones come last | 1 to 3% more in the model | Not built. A small one would hold up its lane, and a wei already has a meaning. |
 | Outbid the highest 8% of a block, since others get its end anyway | Up to 3M on Base | Not built. It buys time with fees. |
 
