@@ -16,12 +16,28 @@ Three providers give 30,000 units a second, and a chain has about 86 orders a se
 
 The first three alone take 84% of the quotas. The next two follow from [what ends an order](../docs/orders.md#when-a-check-fails), and take the rest. The soak also takes one provider away for up to 90 s, and must then catch up.
 
-**`R1` cannot reach its 85% either.** The rate that it is held against, about 87 a second, pays for no following. An order's [own eleven calls](plain-overhead.md) take 354 units, so what following leaves carries 71, or 81%. Its checks of five orders add 65 units to each, which leaves 69%. It gets 61%.
-The rest goes in the first 6 s, before any quota is known, and while an endpoint whose first limit was found too low waits for its turn to be probed.
+## After [larger batches](plain-batches.md)
+
+It is still open. A soak of three minutes, with its seed and quotas, passed both judges, but orders already waited 47 s. The whole one was not run.
+In a backlog the chain with stated quotas spent 28,900 units a second, checked 90 orders a second and signed 69, in one run on a busy machine.
+
+| Units a second | Measured, for 69 orders | The least, for 86 |
+|---|---|---|
+| Estimates, runs and calls | 17,200 | 15,900 |
+| Sends | 3,400 | 4,300 |
+| Receipts | 2,500 | 3,400 |
+| Heads, canaries, shared conditions and balances | 2,100 | |
+| Cross-checks and sweeps | 1,800 | |
+| Polls, triggers, finality and repairs | 1,900 | |
+
+Nearly a fifth of its checks fail, as its orders are meant to, and a twentieth are repeated with another gas limit. At that price 86 orders need about 34,000 units.
+With no failed check and no other work they need 23,600, which is still more than two providers give while the third is away.
 
 | Option | Verdict |
 |---|---|
 | One run, or one endpoint for each | That brought bugs 28 and 34. |
+| No runs for an order whose last check failed | Not built. It would save up to 2,500 units a second, and cost such an order a second check once it passes. |
+| A learnt limit in place of the estimate | It would save 3,400, and is [a weaker check](plain-batches.md#the-estimate-stays). |
 | The guard | A carrier's check does not grow with its members, and its soak passes. |
 
 **Test.** `TestOpenBug772ThreeOrdinaryProvidersCarryNinetyOrdersASecondWithoutGasLimits` is expected to fail.
