@@ -7,7 +7,9 @@
 A check was *heavy* if a carrier had 6,400 bytes, which is about 16 members. A heavy check is dealt to two endpoints in turn, and is not repeated. That rule is older than the runs alone.
 Nitro's smallest carrier in a backlog has 13 members, whose trials take 10M gas. It was asked again after 125 ms at a provider that was only busy, and of the third too. Base's smallest has 16, so it never showed there.
 
-A check is now also heavy if its runs are guessed at 5M gas, which is 10 ms of a provider, or seven members with trials. Smaller ones, such as most urgent orders', are hedged as before.
+A check is now also heavy if its runs are guessed at 5M gas, which is 10 ms of a provider, or seven members with trials. Smaller ones are hedged as before.
+
+At first that held for urgent orders too. An independent tester, a model, fired 12 a second beside one slow provider, and they were signed after 1.0 s, for 0.6. So a few urgent orders, which the leader does not deal, are heavy only by their bytes. Other batches of 7 to 15 can now lose a check to a slow provider, as larger ones could before.
 
 | Seed 7201 | Before | After |
 |---|---|---|
@@ -32,7 +34,7 @@ A heavy check now has each near endpoint polled, if its last poll is 5 s and fiv
 **Wrong guess.** I first took the idle provider to lack Nitro's quick blocks. It had most of them.
 **Not chosen.** Going by the time of checks needs no poll, but a heavy check is slow on an own node too.
 
-**Tests.** `TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProviders` and `TestLargeCarriersAreSoonSpreadOverEndpointsThatWereNearAtTheirLastPoll`.
+**Tests.** `TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProvidersUnlessItIsUrgent` and `TestLargeCarriersAreSoonSpreadOverEndpointsThatWereNearAtTheirLastPoll`.
 
 ## On a quiet machine
 

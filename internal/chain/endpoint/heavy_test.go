@@ -9,11 +9,12 @@ import (
 )
 
 // A member without a limit runs four times, so a carrier of few bytes can take much of a provider's second.
-func TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProviders(t *testing.T) {
-	for gas, repeated := range map[uint64]bool{heavyGas / 2: true, heavyGas: false} {
+func TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProvidersUnlessItIsUrgent(t *testing.T) {
+	type check struct{ gas, deal uint64 }
+	for c, repeated := range map[check]bool{{heavyGas / 2, 3}: true, {heavyGas, 3}: false, {heavyGas, 0}: true} {
 		r := newRig(t, &node{trip: 30 * ms}, &node{trip: 70 * ms}, &node{trip: 80 * ms})
 		run := probe
-		run.Carrier, run.Likely = true, gas/4
+		run.Carrier, run.Likely, run.Deal = true, c.gas/4, c.deal
 		r.nextBlock()
 		r.pass(90 * ms)
 		for _, n := range r.nodes {
@@ -21,7 +22,7 @@ func TestACheckOfFewBytesAndMuchGasIsNotRepeatedAtBusyProviders(t *testing.T) {
 		}
 		a, _ := r.read(Check, slices.Repeat([]chain.Query{run}, 4)...)
 		if asked := r.nodes[0].reads + r.nodes[1].reads + r.nodes[2].reads; !a.Agreed || asked > 2 != repeated {
-			t.Errorf("with %d gas it gives %t, and was run %d times", gas, a.Agreed, asked)
+			t.Errorf("%+v gives %t, and was run %d times", c, a.Agreed, asked)
 		}
 	}
 }
@@ -36,7 +37,7 @@ func TestLargeCarriersAreSoonSpreadOverEndpointsThatWereNearAtTheirLastPoll(t *t
 			r.nodes[2].reads = 0
 		}
 		carrier := probe
-		carrier.Carrier, carrier.Likely, carrier.Deal = true, heavyGas, i
+		carrier.Carrier, carrier.Likely, carrier.Deal = true, heavyGas, 1+i
 		r.nextBlock()
 		r.pass(100 * ms)
 		r.read(Check, carrier)

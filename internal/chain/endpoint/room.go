@@ -233,12 +233,13 @@ func (p *Part) isLarge() bool { return p.units >= largeCheck || p.hasLargeCarrie
 
 func (p *Part) hasLargeCarrier() bool { return p.largeCarrier() != nil }
 
-// largeCarrier returns the run of a carrier with which the reading becomes large, or nil.
+// largeCarrier returns the run of a carrier with which the reading becomes large, or nil. A few urgent orders are not dealt, and are
+// worth a third endpoint's gas.
 func (p *Part) largeCarrier() *chain.Query {
 	var gas uint64
 	for i := range p.reading.queries {
 		q := &p.reading.queries[i]
-		if gas += q.Likely; q.Carrier && (len(q.Call.Data) >= largeCarrier || gas >= heavyGas) {
+		if gas += q.Likely; q.Carrier && (len(q.Call.Data) >= largeCarrier || gas >= heavyGas && q.Deal != 0) {
 			return q
 		}
 	}

@@ -8,7 +8,11 @@ import (
 )
 
 func carrierOf(gas, deal uint64) chain.Query {
-	return chain.Query{Kind: chain.Call, Carrier: true, Likely: gas, Deal: deal}
+	q := chain.Query{Kind: chain.Call, Carrier: true, Likely: gas, Deal: deal}
+	if deal == 0 && gas >= heavyGas { // One that is not dealt is heavy only by its bytes.
+		q.Call.Data = make([]byte, largeCarrier)
+	}
+	return q
 }
 
 func TestACarrierOutlastsANearProviderThatStallsInTimeToBeSigned(t *testing.T) {
