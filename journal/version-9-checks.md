@@ -32,7 +32,11 @@ No second reader has seen the record of a lane's reads for bug 950, or the new e
 
 None of these was shown twice, or traced.
 
-- A leader resigned as stalled while a million guarded stops fired on an overloaded host.
+- A leader still resigns now and then with no fault: once in nine [large firings](firing.md), and once in 19 [roomy cascades](three-regions.md) on a starved host. Bugs 1020 to 1022 are the causes that were traced.
+- When the leader's region is lost, urgent orders that fall due just then wait 2.8 to 3.6 s, of which the election is 0.5. The backup was once 7 s behind.
+- A backlog stays slow for a while after its provider's quota is lifted.
+- A check that is given up teaches nothing about its slow endpoint.
+- In about one run of twelve, a tester's script for bug 223 sees an order trade after its precondition turned false. Its bump was checked before the change, and sent to an endpoint that was 600 ms slow. That fits a race in the script, whose pool is emptied after 800 ms.
 - While a new leader reviews its queue, `max_queued` counts only what it has reached. Each change of a suspension starts that review again.
 - One slow sift cuts the size of sifts to 8, and behind distant endpoints it may double only every 30 s.
 - A refusal that spells out its sender's address makes a group of each key. Twenty blocked stops among 6,000 then took 10 s, against under 2.
