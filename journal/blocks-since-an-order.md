@@ -80,7 +80,7 @@ The first second of each run had a p99 of 44 to 64 ms, and most others 21 to 26.
 | By arrival | 834, 4,127, 5,355 | 93 to 97% | 0, 2,202, 3,449 |
 
 In the two slower runs the leader's steps took 3.0 and 3.3 s of 10, against 1.8 in the quickest, mostly to hand out, take back and wake orders. I take those for orders that wait for a block, but did not count them.
-Lengthening the nap with the number that wait should bound that, and has not been timed. The rest of the profile is flat: applying takes about 3 s, as [before](order-cost.md).
+Lengthening the nap with the number that wait should bound that, and has not been timed. [Scouts](leader-at-30000.md) were built instead. The rest of the profile is flat: applying takes about 3 s, as [before](order-cost.md).
 
 The simulation's blocks all began on the second, where the two rules agree. Each seed now draws a phase. `arrival_test.go` tries three paces at three phases: the old rule fails six of its nine cases for waiting,
 and a rule that believes every sighting fails eight of the 27 for hiding a change.

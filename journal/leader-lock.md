@@ -97,6 +97,8 @@ That left the thread at 20 to 35 µs an order on those machines, where 75,000/s 
 
 ## Version 8
 
+[A later page](leader-at-30000.md) has the runs at full size, and what followed from them.
+
 **Result. T10 and T1 are still missed, and neither was run at its size:** no quiet machine was free. The lock gained 2 to 3%, where T10 needs a fifth or more. Executors gained about 3% in T1.
 
 `BenchmarkLeader` ran two builds at once on four cores of a busy machine, one pair for each row. It took 21.4 µs an order alone. Of that the ledger has 57%, requests 19%, handing out 16% and replies 8%.
