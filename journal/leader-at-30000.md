@@ -47,7 +47,7 @@ were 1.1 to 1.5 s before and 1.2 to 1.5 s after, and worse in five comparisons o
 The bytes are the same. A throwaway build compared them with those taken at each change, in all of the simulation and the ledger's tests. The change caused [bug 1030](bug-1030-a-recovery-that-begins-under-load.md).
 `BenchmarkLeader`, whose entries are small, took 19.8 µs against 20.8 with this and the trimming below, and 21.1 against 23.9 once it ran strained. Guarded, it took 25.4 against 29.9. Those are single pairs, side by side on a busy machine.
 
-**Smaller steps.** With tickets issued there, the ledger waited 0.7 to 1.0 s of 9.5 for the dispatcher beside it. A strained leader now hands over 24 changes at a time in place of 128. `BenchmarkLeader` took 20.7 µs against 20.4, and 17.5 against 19.5.
+**Smaller steps.** With tickets issued there, the ledger waited 0.7 to 1.0 s of 9.5 for the dispatcher beside it. In 1094f09c a strained leader handed over 24 changes at a time in place of 128. `BenchmarkLeader` took 20.7 µs against 20.4, and 17.5 against 19.5. `T10` showed no gain, so it is undone.
 **The real leader showed no gain:** it waited 0.85 to 1.07 s with it, and 0.90 in one run without. That came too late to undo it, and it has no test. Remove it unless a pair of runs shows otherwise.
 
 **Trimming.** A tick no longer looks each lane up, a survey no longer reads each lane's first slot, and one shard needs no hash of a key. By the profile that is about 3%, and it was not timed alone.

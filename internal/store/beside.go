@@ -13,8 +13,6 @@ import (
 const (
 	changesPerHandover = 128
 	bytesPerHandover   = 32 << 10
-	// A strained leader hands over fewer, since it must wait for the dispatcher to absorb the last.
-	strainedHandover = 24
 	// stepsAhead is how far a firing may run ahead of the dispatcher.
 	stepsAhead = 64
 )
@@ -51,19 +49,16 @@ func (s *store) applyDecoded(entries []replica.Entry) error {
 // applyBeside applies a leader's command. If that is large, the dispatcher absorbs its changes on another goroutine
 // while the ledger goes on. The result is the same as in turn, since neither touches what the other changes. Its events
 // and its checksum are then written up on a third, while the dispatcher goes on.
-func applyBeside(state *ledger.Ledger, leader *dispatch.Leader, index uint64, command *ledger.Command, strained bool, clock func() dispatch.Clock) ([]ledger.Outcome, []ledger.Change) {
+func applyBeside(state *ledger.Ledger, leader *dispatch.Leader, index uint64, command *ledger.Command, clock func() dispatch.Clock) ([]ledger.Outcome, []ledger.Change) {
 	type step struct {
 		outcomes []ledger.Outcome
 		changes  []ledger.Change
 	}
 	var steps chan step
 	var absorbing sync.WaitGroup
-	handed, least := 0, changesPerHandover
-	if strained {
-		least = strainedHandover
-	}
+	handed := 0
 	outcomes, changes := state.ApplyInSteps(index, command, func(outcomes []ledger.Outcome, changes []ledger.Change) {
-		if len(changes) < handed+least {
+		if len(changes) < handed+changesPerHandover {
 			return
 		}
 		if steps == nil {

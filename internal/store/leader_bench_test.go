@@ -127,7 +127,7 @@ func newWorld(tb testing.TB, guard common.Address) *world {
 	rules := &policy.Rules{Guard: guard, Allow: []policy.Allow{{To: benchContract, Guarded: guard != common.Address{}, Batched: true}}, MaxGas: 1e6, Ceilings: order.Ceilings{Call: 1e12, Noop: 1e12}}
 	cfg := dispatch.Config{Shards: 1, Chains: map[uint64]chain.Profile{}, Tuning: config.DefaultTuning(), Policy: func(uint64) *policy.Rules { return rules }}
 	cfg.Tuning.Lease, cfg.MarkSecret = time.Hour, &order.MarkSecret{1}
-	cfg.Strained = w.strained
+	cfg.Strained = func() bool { return w.timed() || w.now.Monotonic%(10*beat) < 5*beat } // A test has it both ways.
 	hello := &wire.Heartbeat{CanSign: true}
 	for _, id := range []uint64{9001, 9002, 9003} {
 		profile, _, _ := chain.DefaultProfile(id)
@@ -161,9 +161,6 @@ func (w *world) timed() bool {
 	_, timed := w.TB.(*testing.B)
 	return timed
 }
-
-// strained is so at the benchmark's rate. A test has it both ways.
-func (w *world) strained() bool { return w.timed() || w.now.Monotonic%(10*beat) < 5*beat }
 
 func (w *world) locked(part string, do func()) {
 	began := time.Now()
@@ -207,7 +204,7 @@ func (w *world) lead() {
 		var outcomes []ledger.Outcome
 		var changes []ledger.Change
 		w.locked("ledger", func() {
-			outcomes, changes = applyBeside(w.ledger, w.leader, w.ledger.Applied()+1, p.command, w.strained(), func() dispatch.Clock { return w.now })
+			outcomes, changes = applyBeside(w.ledger, w.leader, w.ledger.Applied()+1, p.command, func() dispatch.Clock { return w.now })
 		})
 		w.locked("applied", func() { w.leader.Applied(outcomes, changes, w.now) })
 	}

@@ -85,7 +85,7 @@ func (s *store) apply(entry replica.Entry, command *ledger.Command) {
 	var changes []ledger.Change
 	before, leading := s.ledger.Version(), s.leader != nil && command != nil
 	if leading {
-		outcomes, changes = applyBeside(s.ledger, s.leader, entry.Index, command, s.mu.strained(), s.clock)
+		outcomes, changes = applyBeside(s.ledger, s.leader, entry.Index, command, s.clock)
 	} else {
 		s.ledger.Apply(entry.Index, command)
 	}
