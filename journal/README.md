@@ -620,8 +620,10 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [999](bug-999-a-wallets-noop-in-a-recovery.md) | A wallet's no-op in a recovery is taken for Kestrel's |
 | [1000](bug-1000-an-exit-loses-its-entry.md) | An exit gets a no-op, though its entry is mined 3 s later |
 | [1001](bug-1001-a-pooled-exit-is-rechecked.md) | An exit that waits in the pool gets a no-op after a reorg |
+| [1002](bug-1002-a-patient-read-with-no-third.md) | In a backlog, a stop waits a second longer for a hanging endpoint of two |
 | [1020](bug-1020-a-firing-on-a-starved-host.md) | A large firing deposed a leader whose host was short of CPU |
 | [1021](bug-1021-witnesses-in-line-for-the-lock.md) | Beside a large book, a new leader resigned just after its election |
 | [1022](bug-1022-reads-of-ended-orders.md) | Many reads of ended orders at once deposed a starved leader |
+| [1030](bug-1030-a-recovery-that-begins-under-load.md) | A recovery that began under load stopped every store |
 | [1060](bug-1060-a-dispute-blinds-the-sweep.md) | While two endpoints were in dispute, the sweep read nothing |
 | [1080](bug-1080-distance-taken-for-a-queue.md) | After the loss of a region, a guarded cascade drained at a sixth of its rate |

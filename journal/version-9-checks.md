@@ -28,12 +28,26 @@ Second and third mends had faults too: see 846, 964, 983 and 997. Each was a rem
 
 No second reader has seen the record of a lane's reads for bug 950, or the new exemptions in the ledger's test of constants. The twins of the watches' judge always have a trigger, and never a `max_fee`.
 
+## The work on speed
+
+Four more testers tried its shortcuts, for 20 to 30 minutes each. They found bugs 1000 to 1002 and 1030, a fix of 1022 that refused submits, and two slowdowns. All came with the shortcuts, and were mended or undone. None saw an order lost or traded twice.
+Nobody tried a rollup's [charge for a carrier's bytes](ends-of-blocks.md), or the fix of 1002. A quarter of the simulation's seeds have a [strained leader](leader-at-30000.md), but its loads are probably too light to put orders behind scouts.
+
+A second reader found three tests weaker than they were:
+
+| Test | What changed |
+|---|---|
+| `TestOneOfManyExecutorsSpendsItsShareOfAllThreeQuotas` | It asks for 0.9 of a share, where it asked for 0.95. An executor no longer saves up, so with a credit of its own it spends 0.93. That is a cost of [one credit for all](plain-batches.md). |
+| `TestALargeCarrierIsNotRepeated…` | It covers only a carrier that was dealt to two endpoints. A small urgent batch with much calldata can now get a third run. |
+| The tests of `internal/chain/quota` | Their rig has a copy of the leader's pacing, so they no longer show that the accounts keep their bounds alone. |
+
 ## Leads
 
 None of these was shown twice, or traced.
 
 - A leader still resigns now and then with no fault: once in nine [large firings](firing.md), and once in 19 [roomy cascades](three-regions.md) on a starved host. Bugs 1020 to 1022 are the causes that were traced.
 - When the leader's region is lost, urgent orders that fall due just then wait 2.8 to 3.6 s, of which the election is 0.5. The backup was once 7 s behind.
+- In two single runs on nodes that queue their calls, a guarded cascade was a quarter slower than before the work on speed. In another, 4,000 triggers took 3.1 s to fire beside a hanging endpoint, against 0.75.
 - A backlog stays slow for a while after its provider's quota is lifted.
 - A check that is given up teaches nothing about its slow endpoint.
 - In about one run of twelve, a tester's script for bug 223 sees an order trade after its precondition turned false. Its bump was checked before the change, and sent to an endpoint that was 600 ms slow. That fits a race in the script, whose pool is emptied after 800 ms.

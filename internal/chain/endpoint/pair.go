@@ -42,7 +42,7 @@ func (p *Part) leaveToPair(now time.Time) {
 	switch patience := max(ready[0].usual(Queries), ready[1].usual(Queries)) + 2*near; {
 	case patient:
 		p.leaveTo(ready[:2], min(patience+time.Duration(p.units)*viewPatience, maxBacklogPatience))
-		p.heavy = true
+		p.heavy = len(s.all.those((*Endpoint).Reachable)) > 2 // A heavy read gets its canary from a third.
 	case patience <= maxPairPatience:
 		p.leaveTo(ready[:2], patience)
 	}

@@ -80,3 +80,23 @@ func TestInABacklogALargeReadThatIsLateIsMadeNoThirdTime(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogAddsNoWaitForAHangingEndpointWhereThereIsNoThird(t *testing.T) {
+	wait := func(patient bool) time.Duration {
+		r := newRig(t, &node{trip: 60 * ms}, &node{trip: 80 * ms})
+		r.profile.MinEndpoints = 1
+		for r.nextBlock(); r.head.Number%r.blocksIn(allWatchPeriod) != 1; r.nextBlock() {
+			r.read(Watch, probe)
+		}
+		r.pass(100 * ms)
+		r.nodes[0].hangs = true
+		a, took := r.read(Watch, chain.Query{Kind: chain.Call, Patient: patient})
+		if !believes(a, 1) {
+			t.Errorf("after %s it gives %+v", took, a)
+		}
+		return took
+	}
+	if usual, inBacklog := wait(false), wait(true); inBacklog > usual {
+		t.Errorf("it takes %s in a backlog, and otherwise %s", inBacklog, usual)
+	}
+}

@@ -37,14 +37,32 @@ func (r *rig) shareOf(calls float64) {
 }
 
 func TestChecksThatTakeTwoEndpointsSpendAllThreeQuotas(t *testing.T) {
-	const share, callsEach, seconds = 15, 5, 60
-	signer := common.Address{19: 255}
-	r := backlogged(t, signer)
+	const share = 15
+	r := backlogged(t, common.Address{19: 255})
 	for place := range r.all {
 		r.limit(place, share)
 	}
+	if part := r.partSpent(share, func() {}); part < 0.95 || part > 1.2 {
+		t.Errorf("it has spent %.2f of the quotas", part)
+	}
+}
+
+// It has a credit of its own while a limit is on trial.
+func TestOneOfManyExecutorsSpendsItsShareOfAllThreeQuotas(t *testing.T) {
+	const share = 15
+	r := backlogged(t, common.Address{19: 255})
+	if part := r.partSpent(share, func() { r.shareOf(share) }); part < 0.9 || part > 1.2 {
+		t.Errorf("it has spent %.2f of its shares", part)
+	}
+}
+
+// partSpent checks a backlog for a minute, and returns what that took of so many calls a second at each endpoint.
+func (r *rig) partSpent(share float64, beforeEach func()) float64 {
+	const callsEach, seconds = 5, 60
+	signer := common.Address{19: 255}
 	var spent float64
 	for range 20 * seconds {
+		beforeEach()
 		if count := r.CheckRoom(signer, r.now); count > 0 {
 			r.Reserve(signer, count, false, r.now)
 			for _, e := range slices.SortedStableFunc(slices.Values(r.all), func(a, b *Endpoint) int { return richerFirst(a, b, r.now) })[:2] {
@@ -56,9 +74,7 @@ func TestChecksThatTakeTwoEndpointsSpendAllThreeQuotas(t *testing.T) {
 		}
 		r.pass(50 * ms)
 	}
-	if part := spent / (3 * share * seconds); part < 0.95 || part > 1.2 {
-		t.Errorf("it has spent %.2f of its shares", part)
-	}
+	return spent / (3 * share * seconds)
 }
 
 func TestAnOrderThatGoesAloneInABacklogDoesNotShrinkTheNextCheck(t *testing.T) {
