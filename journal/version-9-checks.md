@@ -30,7 +30,7 @@ No second reader has seen the record of a lane's reads for bug 950, or the new e
 
 ## The work on speed
 
-Four more testers tried its shortcuts, for 20 to 30 minutes each. They found bugs 1000 to 1002 and 1030, a fix of 1022 that refused submits, and two slowdowns. All came with the shortcuts, and were mended or undone. None saw an order lost or traded twice.
+Four more testers tried its shortcuts, for 20 to 30 minutes each. They found bugs 1000 to 1002 and 1030, a fix of 1022 that refused submits, and two slowdowns. All came with the shortcuts, and were mended or undone. A third slowdown, behind providers with little credit, is among the leads. Twelve rolling upgrades behind quotas lost no order. No tester saw an order lost or traded twice.
 Nobody tried a rollup's [charge for a carrier's bytes](ends-of-blocks.md), or the fix of 1002. A quarter of the simulation's seeds have a [strained leader](leader-at-30000.md), but its loads are probably too light to put orders behind scouts.
 
 A second reader found three tests weaker than they were:
@@ -48,6 +48,8 @@ None of these was shown twice, or traced.
 - A leader still resigns now and then with no fault: once in nine [large firings](firing.md), and once in 19 [roomy cascades](three-regions.md) on a starved host. Bugs 1020 to 1022 are the causes that were traced.
 - When the leader's region is lost, urgent orders that fall due just then wait 2.8 to 3.6 s, of which the election is 0.5. The backup was once 7 s behind.
 - In two single runs on nodes that queue their calls, a guarded cascade was a quarter slower than before the work on speed. In another, 4,000 triggers took 3.1 s to fire beside a hanging endpoint, against 0.75.
+- Behind providers that save up only 0.1 s of credit, a plain backlog was signed a fifth slower than before [one credit for all](plain-batches.md), in three noisy pairs. A batch takes 0.2 s of a limit. With 0.2 or 10 s of credit it was no slower.
+- With new executors and version 8's stores, a guarded load had up to two thirds of a quota refused for tens of seconds, in two runs of three. Its orders were no slower.
 - A backlog stays slow for a while after its provider's quota is lifted.
 - A check that is given up teaches nothing about its slow endpoint.
 - In about one run of twelve, a tester's script for bug 223 sees an order trade after its precondition turned false. Its bump was checked before the change, and sent to an endpoint that was 600 ms slow. That fits a race in the script, whose pool is emptied after 800 ms.
