@@ -2,6 +2,8 @@
 
 **Beside blocked stops, a cascade takes 1.8 times the RPC calls. `R2` is 8% slower on Arbitrum, and may be slower on Base.** Watches were not timed.
 
+[A later comparison](version-9-figures.md) replaces these figures. There `R8`'s calls are back at version 8's, `W2` is one or two blocks slower, and `T1`'s median is no slower.
+
 ## Method
 
 Version 8 is 70a418de, and version 9 is 7a4114ca. They ran in turn on 2027-01-10, three times each with no warm-up, on a machine that ran nothing else, of 32 AMD EPYC cores. 32 GiB of its memory was written once beforehand.
@@ -65,14 +67,14 @@ So only seed A shows what wide limits cost on Ethereum, and there they cost no b
 
 Beyond the spread of the runs:
 
-- **`R8` makes twice the calls a second,** and 1.8 times as many an order, since [blocked stops get more checks](bug-611-a-large-book-that-sifts-misjudge.md). Its cascade is no slower, and no new order was refused.
+- **`R8` makes twice the calls a second,** and 1.8 times as many an order, since [blocked stops get more checks](bug-611-a-large-book-that-sifts-misjudge.md). Its cascade is no slower, and no new order was refused. Those checks now share their calls, and `R8` makes [157 a second](version-9-figures.md#every-run).
 - A lane's longest gap grew in every pair on Base: by up to 0.6 s in `R4`, 0.4 s in `R8`, and 0.1 s in `R1`. The bound is 10 s. `R2`'s grew by up to 0.2 s, with ranges that overlap.
 - `R1` is 3 to 7% quicker.
 
 Not settled by three runs:
 
 - **`R2` on Base was slower in every pair,** by 2.0, 0.6 and 0.2 s. Two of version 9's runs lie inside version 8's range. Wide limits are a suspect, but no commit was timed alone.
-- `T1` was slower in both rounds that the host left alone: by 3 to 5 ms at the median, with 6% more CPU. It was quicker in the third. It needs a machine to itself.
+- `T1` was slower in both rounds that the host left alone: by 3 to 5 ms at the median, with 6% more CPU. It was quicker in the third. [Later runs](leader-at-30000.md#t1-has-not-become-slower) showed no difference.
 
 ## Arbitrum
 
@@ -83,10 +85,10 @@ This was timed later in the same way, against 39c5541f, on eight cores with `--c
 | p99 | 16784, 16790, 18552 | **18045, 18064, 20073** |
 | Calls an order | 0.243, 0.231, 0.292 | 0.235, 0.230, 0.291 |
 
-Each pair differs by 1.3 to 1.5 s, with the same gas and calls. The suspect is again the wide limit, which leaves more of each block's end unused. It was not timed alone.
+Each pair differs by 1.3 to 1.5 s, with the same gas and calls. The suspect is again the wide limit, which leaves more of each block's end unused. It was [timed alone later](ends-of-blocks.md), and is the whole cause.
 
 ## Not timed
 
-- `W2`, and so every fix to watches. With 600 loans, neither version had finished within the 95 s that each run was given.
+- `W2`, and so every fix to watches. With 600 loans, neither version had finished within the 95 s that each run was given. It was [timed later](version-9-figures.md#every-run).
 - `r8-before` on this commit. [Bug 611's page](bug-611-a-large-book-that-sifts-misjudge.md) has all of `R8` at d67b08e3.
 - Every other case, a cluster of mixed versions, and every commit after 7a4114ca.
