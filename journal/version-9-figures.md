@@ -10,7 +10,7 @@ Version 9 has only two good runs of each case, since [its third round was starve
 | The plain soak behind quotas, with no gas limits | It passes | Never drains | Not run | **Missed** | [It needs more than its quotas](bug-772-plain-orders-outrun-three-quotas.md) |
 | `R1` on Base | 140 s | 208 (191) s | 153 (152) s | **Missed** | [An order's own calls](plain-batches.md#what-stands-in-the-way) |
 | `R4` on Base | 14 s | 19.6 (18.7) s | 18.3 (18.0) s | **Missed** | [Two providers' gas allows 15.9 s](a-mark-for-each-batch.md#the-limits) |
-| Its urgent orders | 1.5 s | 1.1 (1.0) s | 1.4 (1.1) s | Met here, but not in every earlier run | [A batch that meets the faults](a-mark-for-each-batch.md#the-limits) |
+| Its urgent orders | 1.5 s | 1.1 (1.0) s | 1.4 (1.1) s | Met here, but missed [on seed C](#seed-c-again) | [A batch that meets the faults](a-mark-for-each-batch.md#the-limits) |
 | `R2` on Base | The floor and 10%: 11.6 to 11.8 s | 14.1 (12.5) s | 12.8 (12.7) s | **Missed** | [The four runs of a check](four-runs.md), and [the ends of blocks](ends-of-blocks.md) |
 | `R2` on Nitro | 12 s | 14.8 (14.5) s | 12.7 (12.3) s | **Missed** | [Three providers' gas allows 12.2 s](a-mark-for-each-batch.md#the-limits) |
 | `R7` on quick blocks | 13 s | 19.8 (18.3) s | 14.5 (14.5) s | **Missed** | [Blocks, and anvil](r7-on-quick-blocks.md#what-stands-in-the-way) |
@@ -23,7 +23,7 @@ Version 9 has only two good runs of each case, since [its third round was starve
 ## Method
 
 Version 8 is 70a418de, and version 9 is 7fa1d272. Fixes made after it were not timed. They ran in turn on 2027-01-10, three times each with no warm-up, on a virtual machine of 32 AMD EPYC cores that ran nothing else. 32 GiB of its memory was written once beforehand.
-Both had the same new seeds: A is 769572925, B is 872519887, and C is 802120895. The firing draws its own, and the election has none. No run was repeated or left out.
+Both had the same new seeds: A is 769572925, B is 872519887, and C is 802120895. The firing draws its own, and the election has none. No run was left out, and only [seed C's](#seed-c-again) were repeated.
 
 Each row ran its cases one after another, and the rows ran side by side. `kestrel bench` also had `--seed S --json`.
 
@@ -135,6 +135,21 @@ The host withheld 3,970 s from version 9's third round, of the 8,860 s that 32 c
 | `R7` beside 8,000; `W2`; the firing; the election | 230; 170; 70; 100 | None |
 
 I put that down to the host, but did not trace it. Version 8 ran no cascade under such starvation, so this does not show which version bears it better. The round was not repeated.
+
+### Seed C again
+
+To rule out a hang on that seed, its cascades ran once more on another machine of 32 cores, with ae472a71. Five ran side by side on five or six cores each, version 8 first, and `R1`'s two at once. All finished with clean audits, and lost no order.
+
+| p99, ms | Version 8 | Version 9 |
+|---|---|---|
+| `R2` on Base | 12,850 | 12,690 |
+| `R2` on Nitro | 15,181 | 12,811 |
+| `R2` on Arbitrum | 16,543 | **17,803** |
+| `R4`; its urgent orders | 18,642; 1,096 | **19,850; 1,632** |
+| `R9` | 18,438 | **20,073** |
+| `R1` | 196,805 | 155,004 |
+
+So `R4` and `R9` were slower here, where A and B had them quicker or level. No gain is shown for either, and `R4`'s urgent orders were slower in all three pairs. That was not traced.
 
 ## What got worse
 

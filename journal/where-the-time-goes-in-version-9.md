@@ -1,6 +1,6 @@
 # Where the time goes in version 9
 
-**A guarded cascade now takes 1.04 times the least that its providers allow, one with faults 1.13, and a plain one 1.17.** [The last section](#what-stands-in-the-way) says what sets those limits.
+**A guarded cascade now takes 1.04 times the least that its providers allow, one with faults 1.13, and a plain one 1.17.** [The last section](#what-stands-in-the-way) says what sets those limits. Other seeds [were slower with faults](version-9-figures.md#seed-c-again).
 
 [The earlier tables](where-the-time-goes.md) have the method, and count the limits. Times are milliseconds from the block that moves the price, on the model of Base behind three ordinary providers.
 Every case has its full size: 11,279 stops at default settings, 5 stores, 3 signers, 24 executors and 16 keys. Every audit was clean, and no order was lost.
