@@ -163,3 +163,8 @@ A review, by a model, said that no fix exists for a call that is not yet mined. 
 Neither makes it safe to send a live order's call by hand, since the race before it is mined remains. So both would charge every user for a fault outside the model, and leave the same advice: cancel the order first. They are a choice, and not an impossibility.
 
 The [guarantees](../docs/guarantees.md#where-an-answer-can-be-wrong) state the limit. `TestACallByHandStopsOrdersWithinThreeSecondsThoughItsBlockIsUnread` and `TestACallByHandThatTakesAJournalsNonceHoldsItsOrderOnceItsBlockIsRead` replace the two expected failures. The wait beside a shard that is down stays open, with its own.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds only for a call that was sent by hand,** which lies outside the fault model.
+With no such call, the nonces are those of the silent shard's own transactions, which a signer has signed. If signers kept each key's last hashes, one receipt for each would explain them, with no block read. That is not built.

@@ -42,3 +42,9 @@ After these changes, none of the 576 mixes was late on one seed. Of 2,400 single
 
 Chance can also pass for a refusal. With a draft of these changes, one mix charged a sound call as `unincludable`, since its sends hung while it stood first and a ping was answered. That rule is unchanged.
 Demanding 10 s of silence before blame would acquit calls that nodes truly ignore for a whole turn, and broke `TestAnUnansweredCallIsBlamedOnlyAfterAWholeTurn`. I undid it.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds only for a silence that lasts nearly to the end of the 60 s.** Chance and an outage do look alike, but one plan can suit both.
+After an outage, only the first call of a lane may lose its try. So when answers come again, the lane could give that call one short turn, without blame, and still clear its line by the wall clock. It would take more time only if too little were left for that.
+The test's silence ends at 25 s, which leaves enough. The cost is that a first call which is slow for another reason has less than its 25 s after an outage. This was reasoned, and not built.

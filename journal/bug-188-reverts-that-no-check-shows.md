@@ -34,3 +34,7 @@ The growing rest slows that to about 80 in a day, but a stop with no expiry neve
 | The same with some bytes of data, so that it is no cancellation | Left to try. Signers, the journal, the recovery and the audit all know a no-op by its lack of data, so it is a new kind of attempt. On 12 s blocks the 60 s have no block for it, so it needs a nonce of its own. |
 
 A rest that doubles from the 17th try would still allow about 27 no-ops in the first hour, by arithmetic. And no rule that goes by time alone passes both the test above and `TestAnOrderThatIsDelayedForEverRestsEverLonger`, whose sound stop looks the same and must get its 20th try.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It does not hold.** A call that is dropped and a relay that is broken look alike only until something else goes through that relay. The last option above sends such a thing, and then bounds the no-ops. Asking the relay would also end the 25 s. Neither is built.

@@ -16,3 +16,7 @@ From version 8, a burst of 128 stops or more is [sifted](blocked-stops.md#a-crow
 
 `TestOpenBug194ASoundOrderPassesABurstOfItsKindThatFails` asks for more: that the last of 201 like orders, each of its own tag, be among the first 80 checked. No rule can give that to whichever of them is sound, and checking the newest first would only have passed the test.
 `TestASoundStopInABurstOfManyTagsWaitsForOneCheckOfEachAhead` bounds that wait, but **it is no shorter than it was.** It is a quota's rate, and stands as [a figure](../docs/chains.md#how-many-orders-a-quota-carries).
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It does not hold.** It counts one read for each order, and a sift reads hundreds at once. A sift could choose which orders with no trigger are checked first, and leave every failure to a real check. That is not built.

@@ -24,3 +24,7 @@ Asking the nodes every second would show it, and spend quota on every waiting la
 
 **Tests.** `TestABriefOutageCostsNoSoundCallItsTry` failed first in 17 of its 28 cases. `TestOpenBug341AnOutageThatIsNoticedLateCostsNoSoundCallItsTry` is expected to fail.
 No judge saw it, since they use outages only to excuse a late no-op, and never to object to an early one. Two expected failures show that of the audit, which stays as it is while real runs can meet the rest of this bug.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It does not hold.** A lane is blind only because it sends nothing while it waits. Repeating its first transaction every second would show a refusal at once, for some quota. That is not built.

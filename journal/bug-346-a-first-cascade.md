@@ -12,3 +12,8 @@ There a no-op takes as much room as a call. On a chain that is full of bytes it 
 **Why a bound cannot be free.** These blocks take 60 transactions in 60 s, calls or no-ops. So the 61st that is signed is late, whatever follows. Until a block has left one out, this chain shows nothing that a roomy one does not.
 
 **Left to try.** Keep the measure in the ledger, or count bytes in the budget where a preset knows the chain's limit. Either only narrows it.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds only for a chain that narrows after the calls are signed.**
+On one that was always narrow, starting low passed the test, and broke no guarantee. It was undone for its delay to stops, which is a choice. Keeping the measure in the ledger would leave only a chain's very first cascade.

@@ -36,3 +36,8 @@ The bound now counts from the last move. The old one gave up a lane that was onl
 - Below version 7, a chain waits for every endpoint, and for 25 blocks if it has relays.
 
 **Left to try.** A shorter bound only trades this bug for bug 215. An order that is known to be newer than the restart repeats nothing, and could use any lane that is through. Clients cannot say that today.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds for an order that any lane may sign,** since a repeat looks like a new order, and its lost call may be on the stuck lane.
+It does not hold for an order that names a signer whose fence is mined, unless a lost revision named another. And the wait ends after 90 s whether or not the lane is fenced, so its length is a choice. It delays orders inside the fault model, against a rollback that lies outside it.

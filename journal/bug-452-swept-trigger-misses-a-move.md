@@ -14,3 +14,7 @@
 | Sweep as often as the spare quota allows | Left to try. It narrows the gap, and does not close it. |
 
 **Test.** `TestOpenBug452ASweptTriggerFiresOnAMoveOfFiveBlocks` is expected to fail. The sweep's other tests ask only for moves that last.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds only where a quota binds.** The test's book takes 80 calls to read, so a sweep each second catches its moves. The sweep leaves spare quota unused.

@@ -13,3 +13,7 @@
 | Compare a small book every 4 s | Built and undone. The bug's test passed. In four minutes of the follower's rig, direct calls rose from 4 to 48 for one trigger, and from 128 to 1,536 for 32. A book of 1,000 gets 1,920 either way, so it gains nothing. It was not run behind a quota, where those calls would compete with checks. |
 
 **Test.** `TestOpenBug453ATriggerThatBeginsToDifferInTheLensIsSoonReadRightly` is expected to fail. An older test allows the minute.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It does not hold.** Comparing a small book more often passed the test. A lens that stood at address zero would also give a trigger the same `msg.sender` both ways, which is the usual cause. A trigger that looks at its gas, or at its caller's code, would still differ.

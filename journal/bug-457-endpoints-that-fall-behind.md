@@ -12,3 +12,8 @@ Nodes that catch up after a true outage show old heads too. I did not measure wh
 **Left to try.** Go on counting while no head comes, and nodes take sends. A true stop would then cost every signed call its try, which the guarantees rule out.
 
 **Tests.** `TestOpenBug457EndpointsThatBeginToLagLeaveNoGap` is expected to fail, and `TestEndpointsThatAlwaysLagLeaveNoGap` passes. The simulation's judge of gaps sees it.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds only for a lag that begins late.** If no head comes after 24 s, a lag needs every no-op before the next head shows, and a stop forbids them.
+The test's lag begins at the signing. There the next head's date shows in time that the chain never stopped, and the rule that was undone kept the 60 s. It could be limited to a time in which nodes answered every send, which a true outage of the nodes is not.

@@ -75,3 +75,9 @@ An independent tester, a model, added an urgent order every 2 s. Those still pas
 
 That is worse than the bug, so it was undone. `TestAStopLossDoesNotWaitWithAStopThatNamesAnotherAddress` keeps the case.
 Releasing the held stops at each such pass was not built. The named stop would still starve, and a stop-loss could still wait for a finality.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds,** as the three steps above give it.
+A chain orders two transactions in every history only if they have one sender, so a change of address needs a whole finality with nothing of the tag signed. Moving the stops to the named address is such a change too.
+So one of the manual's two promises must give: that a stop follows a success at once, or that an order ends. Only a contract can tie two senders' calls, which is what the guard does.

@@ -113,3 +113,8 @@ On real processes, a burst of 198 such keys held nearly all later events for 50 
 
 **A receiver that takes one post at a time, and over 2 s for each. Tried and failed,** as above: with 3 s it gets a third of what it could take, and with 5 s almost nothing, since even a turn that fails sends it more than it works through.
 A turn would have to send no more than one post in 15 s, which is what let two hanging keys hold back all others. `TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats`.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds for over four keys a second that hang, and not for the slow receiver.**
+The two differ: beside keys that hang, other posts are answered, and behind a queue none is. A courier that began with two posts, and waited ever longer while all timed out, would let such a queue drain. Keys that hang would then hold others back for a few timeouts, and not for good. That is not built.

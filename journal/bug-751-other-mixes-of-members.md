@@ -72,3 +72,8 @@ A key that lacks that would send fewer orders in a cascade, which harms every ve
 
 **Tests.** `TestAMemberTradesWhereOneAheadMakesWorkAndTheOneThatClearsItIsSkipped` and `TestALoneMemberTradesAfterAStrangerHasMadeWorkForIt` fail without the wide limit. `TestAWideLimitKeepsNoOrderFromBeingSigned` has each case that must go without it, with `TestAWideLimitTakesFromACarrierNeitherAMemberNorAPriceThatItMayNeed`.
 `TestOpenBug751AMemberTradesWhereTheWorkThatNoCheckSawPassesItsWideLimit` shows what is left.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds only for a venue that looks at its gas first.** Any limit can be passed, and such a venue then leaves no sign.
+A call that ran dry has spent nearly all of its limit, which the guard or a receipt can show. Undoing such a member was tried, and cost a quarter of a carrier's members. Plain orders' limits are also far under what a key could pay for. Those are choices.

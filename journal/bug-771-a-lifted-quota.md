@@ -11,3 +11,7 @@
 | Once one endpoint has doubled, let the others go together | It would save 12 s where all were lifted, and bring back 438 where only one was. |
 
 **Test.** `TestOpenBug771QuotasThatAreLiftedInABacklogAreSoonOutgrown` is expected to fail.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It does not hold.** It shows that a probe is needed, and not that 35 s are. Of those, 20 pass while a limit climbs with nothing refused, and the rest while endpoints take turns. Those rates are choices, which trade this delay against refused calls.

@@ -41,3 +41,7 @@ With no failed check and no other work they need 23,600, which is still more tha
 | The guard | A carrier's check does not grow with its members, and its soak passes. |
 
 **Test.** `TestOpenBug772ThreeOrdinaryProvidersCarryNinetyOrdersASecondWithoutGasLimits` is expected to fail.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It does not hold.** The table's own least is 23,600 units a second, of 30,000. And a plain order's runs could share calls, as a carrier's members do. It is a missed speed, and no limit.

@@ -49,3 +49,8 @@ Stating a fault in the manual does not fix it. So the expected failure for a rev
 
 This wait does end, after one finality, and the order says truly what it waits for. [The judge of waits](every-wait-ends.md) checks both.
 To shorten it, the second call would have to become invalid if the first succeeds. A chain tests only a transaction's nonce and its sender's balance, and a revert uses the nonce as a success does. So only a contract can do it, and nothing was built.
+
+## Is there no fix?
+
+A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds** for the reverted member, which is what is left.
+The reader tried the one test beside the nonce that a chain makes, which is the balance: fund the second call so that it can pay only if the first reverts. But a revert and a success may cost the same, and anyone may send the address coins. A conditional send binds one sequencer, and not the history after a reorg.
