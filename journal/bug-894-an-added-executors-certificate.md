@@ -1,12 +1,19 @@
 # Bug 894: an added executor's certificate is not valid for its host
 
-**Open.** An independent tester, a model, found it.
+**Fixed.** An independent tester, a model, found it.
 
 **How it shows.** An executor is added on a new host, as the manual said. Clients refuse its certificate and use the others, so it may first show when those are down.
 
-**Cause.** `init` makes one self-signed `executor/api.crt`, for the first executors' hosts. `cert issue` makes only a node's own credential.
+**Cause.** `init` made one self-signed `executor/api.crt`, for the first executors' hosts. Clients trust that very certificate, so nothing could be added under it.
 
-**Why it is not fixed.** Clients trust that very certificate, and it is no authority, so nothing can be added under it. If `cert issue` replaced it, each executor that got the new one would be refused by every client until that had it too.
-A fix needs an authority for the API, which is a change to `init` and to each client's setup. The manual now says that such a host needs a certificate of its own.
+**Fix.** `init` makes an authority for the API, in `operator/api-ca.pem`, and `executor/api.crt` holds its certificate after the API's. Clients are given the same file as before, and so trust every later one. `cert issue` renews it for an executor whose host it lacks.
 
-**Test.** `TestOpenBug894AnAddedExecutorsCertificateIsValidForItsHost` is expected to fail.
+| Not chosen | Why |
+|---|---|
+| The nodes' authority | Its key is Ed25519, which browsers refuse. |
+| Make the self-signed certificate an authority | Every executor holds its key, and could then pose as any host to a client. |
+| Overwrite a certificate that the authority did not issue | It may be the operator's own. The command says what to do, and issues one once the file is gone. |
+
+**Cost.** One more secret in `operator/`. A cluster from before version 9 must give its clients a second file, once.
+
+**Tests.** `TestClientsAcceptAnAddedExecutorByTheFileThatTheyHave` and `TestACertificateFromElsewhereIsReplacedOnlyOnceItIsRemoved`.

@@ -17,11 +17,19 @@ type certIssueCmd struct {
 }
 
 func (c *certIssueCmd) Run() error {
-	file, err := setup.IssueCertificate(c.Config, c.Name)
+	issued, err := setup.IssueCertificate(c.Config, c.Name)
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s. Only the hosts that run %s need it.\n", file, c.Name)
+	fmt.Printf("Wrote %s. Only the hosts that run %s need it.\n", issued.Credential, c.Name)
+	switch issued.API {
+	case setup.APIRenewed:
+		fmt.Println("Wrote executor/api.crt and executor/api.key anew, to name its host. The other executors may keep theirs.")
+	case setup.APIForeign:
+		fmt.Println("Clients will refuse it: executor/api.crt does not name its host, and operator/api-ca.pem did not issue that file.\n" +
+			"Give it a tls_cert of your own. Or move api.crt away, run this again, and have clients trust both the old file and the new.")
+	case setup.APIKept:
+	}
 	return nil
 }
 

@@ -148,27 +148,38 @@ func emptiestShard(cluster *config.Cluster) int {
 	return slices.Index(counts, slices.Min(counts))
 }
 
-// IssueCertificate gives the node of this name, or the operator, a new credential, and returns
-// its file. The role is the configuration's, so that a slip cannot make an executor a signer.
-func IssueCertificate(configFile, name string) (string, error) {
+// Issued is what IssueCertificate wrote.
+type Issued struct {
+	// Credential is the node's file.
+	Credential string
+	API        APIChange
+}
+
+// IssueCertificate gives the node of this name, or the operator, a new credential.
+// The role is the configuration's, so that a slip cannot make an executor a signer.
+func IssueCertificate(configFile, name string) (Issued, error) {
 	cluster, err := config.Load(configFile)
 	if err != nil {
-		return "", err
+		return Issued{}, err
 	}
 	all := cluster.Identities()
 	i := slices.IndexFunc(all, func(id pki.Identity) bool { return id.Name == name })
 	if i < 0 {
-		return "", fmt.Errorf("%s has no node named %q: add its table first", configFile, name)
+		return Issued{}, fmt.Errorf("%s has no node named %q: add its table first", configFile, name)
 	}
 	paths := config.PathsOf(configFile)
 	var authority pki.Pair
 	if authority.Cert, err = textfile.Read(paths.AuthorityCert()); err != nil {
-		return "", err
+		return Issued{}, err
 	}
 	if authority.Key, err = textfile.ReadSecret(paths.AuthorityKey()); err != nil {
-		return "", err
+		return Issued{}, err
 	}
-	return paths.Credential(all[i]), issue(paths, authority, all[i])
+	if err := issue(paths, authority, all[i]); err != nil {
+		return Issued{}, err
+	}
+	change, err := coverHost(paths, cluster, name)
+	return Issued{Credential: paths.Credential(all[i]), API: change}, err
 }
 
 // RevokeCertificate lists as revoked the certificate in a file, or else the one that the directory holds for a name.

@@ -14,10 +14,6 @@ import (
 )
 
 const (
-	// apiCert and apiKey are where the API's self-signed certificate goes.
-	apiCert = "executor/api.crt"
-	apiKey  = "executor/api.key"
-
 	loopback = "127.0.0.1"
 	// maxCount catches a slip of the finger before it makes a million keys.
 	maxCount = 1024

@@ -125,11 +125,7 @@ func createAPIAccess(paths config.Paths, cluster *config.Cluster, hosts []string
 	if cluster.Executors[0].TLSCert != paths.Resolve(apiCert) {
 		return nil
 	}
-	pair, err := pki.SelfSigned(hosts)
-	if err != nil {
-		return err
-	}
-	return writePair(pair, paths.Resolve(apiCert), paths.Resolve(apiKey))
+	return issueAPI(paths, cluster.ID, hosts)
 }
 
 func writePair(pair pki.Pair, certFile, keyFile string) error {

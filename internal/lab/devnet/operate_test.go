@@ -201,7 +201,7 @@ func TestInitMakesAClusterThatRuns(t *testing.T) {
 	printed := kestrel(t, binary, "init", "--dir", string(paths), "--first-port", fmt.Sprint(first), "--stores", "1", "--signers", "1", "--executors", "1", "--keys", "1")
 	refused(t, "not empty", binary, "init", "--dir", string(paths))
 
-	pair := must.Get(pki.SelfSigned([]string{"127.0.0.1"}))
+	pair := must.Get(pki.IssueAPI(must.Get(pki.NewAPIAuthority("c")), []string{"127.0.0.1"}))
 	must.Do(t, textfile.Replace(paths.Resolve("api.pem"), slices.Concat(pair.Cert, pair.Key)))
 	text := strings.Replace(string(must.Get(os.ReadFile(paths.Config()))), "[[executor]]", "[[executor]]\ntls_cert = 'api.pem'\ntls_key = 'api.pem'", 1)
 	must.Do(t, textfile.Replace(paths.Config(), []byte(text)))

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -26,13 +27,15 @@ const (
 type Pair struct{ Cert, Key []byte }
 
 // NewAuthority makes the certificate authority of a new cluster.
-func NewAuthority(cluster string) (Pair, error) {
+func NewAuthority(cluster string) (Pair, error) { return newAuthority("kestrel "+cluster, nodeKey()) }
+
+func newAuthority(name string, private crypto.Signer) (Pair, error) {
 	return issue(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "kestrel " + cluster},
+		Subject:               pkix.Name{CommonName: name},
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		KeyUsage:              x509.KeyUsageCertSign,
-	}, nil, nodeKey())
+	}, nil, private)
 }
 
 // Issue makes a node's certificate.
@@ -49,9 +52,18 @@ func Issue(authority Pair, id Identity) (Pair, error) {
 	}, &parent, nodeKey())
 }
 
-// SelfSigned makes a certificate with which the public API can serve TLS on hosts. It has no part
-// in the trust between nodes. Its key is P-256, since browsers do not accept Ed25519.
-func SelfSigned(hosts []string) (Pair, error) {
+// NewAPIAuthority makes the authority of a cluster's public API, as one PEM file with its key. It has no part in the trust between nodes.
+func NewAPIAuthority(cluster string) ([]byte, error) {
+	pair, err := newAuthority("kestrel API of "+cluster, apiKey())
+	return slices.Concat(pair.Cert, pair.Key), err
+}
+
+// IssueAPI makes a certificate with which the public API can serve TLS on hosts. The authority's own comes after it.
+func IssueAPI(authority []byte, hosts []string) (Pair, error) {
+	parent, err := tls.X509KeyPair(authority, authority)
+	if err != nil {
+		return Pair{}, fmt.Errorf("the API's certificate authority: %w", err)
+	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: "kestrel API"},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
@@ -64,11 +76,15 @@ func SelfSigned(hosts []string) (Pair, error) {
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	private, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return Pair{}, err
-	}
-	return issue(template, nil, private)
+	pair, err := issue(template, &parent, apiKey())
+	pair.Cert = append(pair.Cert, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: parent.Leaf.Raw})...)
+	return pair, err
+}
+
+// apiKey is P-256, since browsers do not accept Ed25519.
+func apiKey() crypto.Signer {
+	private, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader) // The system's random source never fails.
+	return private
 }
 
 func nodeKey() crypto.Signer {

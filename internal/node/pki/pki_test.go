@@ -29,11 +29,11 @@ func TestVerify(t *testing.T) {
 	}
 }
 
-func TestSelfSignedNamesItsHosts(t *testing.T) {
-	block, _ := pem.Decode(must.Get(SelfSigned([]string{"api.example", "192.0.2.7"})).Cert)
+func TestTheAPIsCertificateNamesItsHosts(t *testing.T) {
+	block, authority := pem.Decode(must.Get(IssueAPI(must.Get(NewAPIAuthority("c")), []string{"api.example", "192.0.2.7"})).Cert)
 	cert := must.Get(x509.ParseCertificate(block.Bytes))
 	roots := x509.NewCertPool()
-	roots.AddCert(cert)
+	roots.AppendCertsFromPEM(authority)
 	for host, want := range map[string]bool{"api.example": true, "192.0.2.7": true, "other.example": false} {
 		if _, err := cert.Verify(x509.VerifyOptions{Roots: roots, DNSName: host}); (err == nil) != want {
 			t.Errorf("%s: %v", host, err)
