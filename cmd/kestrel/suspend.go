@@ -144,12 +144,14 @@ func (c *suspendLiftCommand) lift(ctx context.Context, api *client.Client, list 
 	for nameSettings(&input, list); len(list.Silent) > 0; nameSettings(&input, list) {
 		briefly, cancel := context.WithTimeout(ctx, partialLift)
 		_, err := api.Lift(briefly, input)
-		if cancel(); !isUndecided(err) {
+		if cancel(); err == nil {
 			break
 		}
 		again, unread := api.Suspensions(ctx)
 		if unread != nil {
 			return fmt.Errorf("shard %d does not answer, and may keep the suspension: run this again once it is back: %w", list.Silent[0], err)
+		} else if !isUndecided(err) && slices.Equal(again.Silent, list.Silent) {
+			return err // A shard that has just come back refuses too, since the request named no setting for it.
 		}
 		list = again
 	}

@@ -137,6 +137,7 @@ func (s *server) changeSuspensions(x *exchange, at logPosition, needs feature, r
 	defer cancel()
 	present := slices.Clone(at)
 	overviews, changed := make([]*wire.Overview, len(s.Store.Shards)), make([]bool, len(s.Store.Shards))
+	denied := make([]bool, len(s.Store.Shards))
 	refusal := cmp.Or(onEach(s.Store.Shards, func(shard *storeclient.Shard) *client.Problem {
 		if refusal := s.lacks(ctx, shard, needs); refusal != nil {
 			return refusal
@@ -151,12 +152,20 @@ func (s *server) changeSuspensions(x *exchange, at logPosition, needs feature, r
 			present[shard.Number] = &reply.Cursor
 			time.AfterFunc(lateShardPatience, cancel)
 		case reply != nil && reply.Problem == wire.Denied:
-			refusal = problem(client.CodeConflict, "%s", reply.Detail)
+			refusal, denied[shard.Number] = problem(client.CodeConflict, "%s", reply.Detail), !unsure
 		}
 		return refusal
 	})...)
 	if slices.Contains(changed, true) {
 		s.Node.Log.Info("suspensions changed", "by", x.token.Name, "request", excerpt(x.body), "everywhere", refusal == nil)
+	}
+	var done []int
+	known := true
+	for shard, overview := range overviews {
+		if overview != nil {
+			done = append(done, shard)
+		}
+		known = known && (overview != nil || denied[shard])
 	}
 	switch {
 	case refusal == nil:
@@ -164,6 +173,8 @@ func (s *server) changeSuspensions(x *exchange, at logPosition, needs feature, r
 	case !slices.Equal(present, at):
 		refusal = problem(client.CodeStalePosition, "a suspension has been lifted since this position; if this one is still wanted, send it again with position=%s", present)
 		refusal.Position = present.String()
+	case slices.Contains(changed, true) && known:
+		refusal = problem(client.CodeConflict, "shards %v have the change, but shard %d refuses it: %s", done, slices.Index(denied, true), refusal.Detail)
 	case slices.Contains(changed, true):
 		refusal = problem(client.CodeOutcomeUnknown, "only some shards may have the change (%s); make it again, through any executor", refusal.Detail)
 	}

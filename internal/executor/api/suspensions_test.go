@@ -10,7 +10,6 @@ import (
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/client"
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/policy"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -143,8 +142,7 @@ func TestAReportHasNoPassFromAnEarlierSuspension(t *testing.T) {
 	}
 }
 
-func TestOpenBug965ALiftThatOneShardRefusesSaysSoAndThatTheOthersHaveIt(t *testing.T) {
-	knownbug.Expect(t, 965, "only some shards may have the change")
+func TestALiftThatOneShardRefusesSaysSoAndThatTheOthersHaveIt(t *testing.T) {
 	var thirdFails atomic.Bool
 	r := newRig(t, 3)
 	r.play(func(shard int, request *wire.Request) *wire.Reply {
