@@ -1,6 +1,6 @@
 # Bug 964: `lift --cancel` took a stop that had reverted before the suspension
 
-**Found by** an independent tester, a model. It came with the fix of [962](bug-962-signed-anew-after-a-lift.md), and no release has it. **Fixed** in version 9, but for three rare cases.
+**Found by** an independent tester, a model. It came with the fix of [962](bug-962-signed-anew-after-a-lift.md), and no release has it. **Fixed** in version 9, but for two rare cases.
 
 **How it showed.** A plain stop fired in a wick and reverted, and the price came back. Only then was the chain suspended. The lift cancelled the stop as having been due, so its position had none when the price fell. A guarded stop was spared.
 
@@ -18,13 +18,14 @@ My first version left the list after the index had been updated. That took the r
 
 A second tester, a model, let a spared stop fire under a later suspension, which was then released. It had left the list, so the first lift took it after all. It now stays listed with the entry in which it fired, and only later lifts take it.
 
+A stop whose try was mined, or that fired, under an earlier suspension was still taken, though the chain had had none in between. Such stops are now listed too, with that entry. A suspension that begins after a break makes them idle again, unless a lift has taken them.
+
 **Cost.** Up to 10,000 IDs in the shard's own record. Setting a suspension loads those orders.
 
 **What remains.** In each of these a lift still takes a stop that it could have spared:
 
 - It found the list full.
-- Its try is not final yet, and was mined, or it fired, under an earlier suspension that was then released.
 - It was blocked, and its trigger turned false less than 10 s before the suspension. It counts as blocked for that long, on either route.
 
 **Tests.** `TestALiftTakesAStopThatRevertedOnlyIfItHasBeenDueSince`, and `TestALiftTakesAStopThatRevertedBeforeItsSuspensionOnlyIfItFiresUnderIt` with an election. The simulation's judge now forbids cancelling such a stop unless a reading in the log fired it. That one which fired is cancelled rests on those two tests.
-`TestOpenBug964ALiftSparesAStopThatRevertedUnderAnEarlierSuspension` is expected to fail.
+`TestOpenBug964ALiftSparesEveryStopThatRevertedBeforeItsSuspension` fills the list, and is expected to fail.

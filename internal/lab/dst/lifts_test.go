@@ -28,11 +28,13 @@ type lifts struct {
 	forfeit map[*record]bool
 	// idle are the plain stops whose tries were mined in vain while nothing covered them. It is false for one that may have been due since.
 	idle map[order.ID]bool
+	// inVain are all whose tries were mined in vain from version 9. Each is idle once its chain has no suspension, unless a lift may have taken it.
+	inVain map[order.ID]bool
 }
 
 func (l lifts) clone() lifts {
 	l.made, l.stopped, l.touched, l.doomed, l.forfeit = slices.Clip(l.made), maps.Clone(l.stopped), maps.Clone(l.touched), maps.Clone(l.doomed), maps.Clone(l.forfeit)
-	l.idle = maps.Clone(l.idle)
+	l.idle, l.inVain = maps.Clone(l.idle), maps.Clone(l.inVain)
 	return l
 }
 
@@ -60,6 +62,7 @@ func (k *checker) noteIdle(command *ledger.Command, changes []ledger.Change, eit
 	for _, change := range changes {
 		if o := change.New; k.version >= order.MarksDueFrom && awaitsFinalityInVain(o) && !awaitsFinalityInVain(change.Old) {
 			delete(l.idle, o.ID)
+			l.inVain[o.ID] = true
 			if !anyCovers(l.standing, o) || !anyCovers(now, o) {
 				l.idle[o.ID] = !anyCovers(either, o)
 			}
@@ -82,6 +85,24 @@ func (k *checker) noteIdle(command *ledger.Command, changes []ledger.Change, eit
 	}
 }
 
+// idleAfterABreak takes an entry that changed the suspensions. One that ends a chain's last and sets its next leaves it open what was due.
+func (k *checker) idleAfterABreak(now []*order.Suspension) {
+	l := &k.lifts
+	for id := range l.inVain {
+		r := k.byID[id]
+		if r == nil || !awaitsFinalityInVain(r.order()) {
+			continue
+		}
+		onChain := func(s *order.Suspension) bool { return s.ChainID == r.order().Spec.ChainID }
+		kept := func(s *order.Suspension) bool {
+			return onChain(s) && slices.ContainsFunc(l.standing, func(before *order.Suspension) bool { return before.SetIn == s.SetIn })
+		}
+		if slices.ContainsFunc(l.standing, onChain) && !slices.ContainsFunc(now, kept) {
+			l.idle[id] = l.idle[id] || !l.forfeit[r] && !slices.ContainsFunc(now, onChain)
+		}
+	}
+}
+
 // noteLift takes a lift that was granted, before its entry's changes.
 func (k *checker) noteLift(lift *wire.Lift) {
 	if slices.Contains(k.lifts.made, *lift) {
@@ -100,7 +121,7 @@ func (k *checker) auditLifts(state *ledger.Ledger, command *ledger.Command, chan
 	l.at = command.Time
 	if l.stopped == nil {
 		l.stopped, l.touched, l.doomed, l.forfeit = map[*record]bool{}, map[*record]bool{}, map[*record]uint64{}, map[*record]bool{}
-		l.idle = map[order.ID]bool{}
+		l.idle, l.inVain = map[order.ID]bool{}, map[order.ID]bool{}
 	}
 	either := slices.Concat(l.standing, now, k.suspensions)
 	if k.noteIdle(command, changes, either, now); len(either) == 0 {
@@ -130,6 +151,7 @@ func (k *checker) auditLifts(state *ledger.Ledger, command *ledger.Command, chan
 	if !slices.Equal(l.standing, now) {
 		changed = k.records
 		k.requireCancelled(now)
+		k.idleAfterABreak(now)
 	}
 	for _, r := range changed {
 		if o := r.order(); o != nil && l.isStopped(o) && anyCovers(now, o) && !r.isTopUp() {

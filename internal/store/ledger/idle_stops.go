@@ -28,7 +28,7 @@ func (l *Ledger) isIdle(o *order.Order) bool {
 
 func (l *Ledger) wasIdleIn(o *order.Order, entry uint64) bool {
 	at, listed := l.findIdle(o)
-	return listed && (l.meta.IdleStops[at].FiredIn == 0 || l.meta.IdleStops[at].FiredIn > entry)
+	return listed && (l.meta.IdleStops[at].DueIn == 0 || l.meta.IdleStops[at].DueIn > entry)
 }
 
 // listIdle follows a change of an order. old may be nil. It comes before reindex, since a stop that rests again takes the same place.
@@ -40,8 +40,12 @@ func (l *Ledger) listIdle(old, fresh *order.Order) {
 	switch at, idle := l.findIdle(fresh); {
 	case idle:
 		l.dropIdle(at, old)
-	case is && len(l.meta.IdleStops) < maxIdleStops && l.SuspensionOf(fresh.Spec) == nil && l.liftAfter(fresh, fresh.Slot()) == nil:
-		l.meta.IdleStops = slices.Insert(l.meta.IdleStops, at, idleStop{Order: fresh.ID})
+	case is && len(l.meta.IdleStops) < maxIdleStops && l.liftAfter(fresh, fresh.Slot()) == nil:
+		stop := idleStop{Order: fresh.ID}
+		if l.SuspensionOf(fresh.Spec) != nil {
+			stop.DueIn = l.meta.Applied
+		}
+		l.meta.IdleStops = slices.Insert(l.meta.IdleStops, at, stop)
 		l.sumAlso("", uint64(fresh.ID))
 	}
 }
@@ -52,11 +56,14 @@ func (l *Ledger) dropIdle(at int, o *order.Order) {
 	l.sumAlso("", uint64(o.ID))
 }
 
-// readIdle starts to read the triggers of the idle stops that a new suspension covers.
+// readIdle starts to read the triggers of the idle stops that a new suspension covers. One that was due
+// before the chain last had no suspension is idle again, unless a lift has taken it.
 func (l *Ledger) readIdle(s *order.Suspension) {
-	for at, stop := range l.meta.IdleStops {
-		if o := l.order(stop.Order); stop.FiredIn == 0 && s.Covers(o.Spec) {
-			l.setRead(&l.meta.IdleStops[at], o, true)
+	for at := range l.meta.IdleStops {
+		stop := &l.meta.IdleStops[at]
+		if o := l.order(stop.Order); s.Covers(o.Spec) && stop.DueIn < s.Since && (stop.DueIn == 0 || l.liftAfter(o, o.Slot()) == nil) {
+			stop.DueIn = 0
+			l.setRead(stop, o, true)
 		}
 	}
 }
@@ -82,7 +89,7 @@ func (t *triggers) keepIdle(o *order.Order, kept bool) {
 // fireIdle takes an idle stop whose trigger is true. If it is suspended, another keeper may trade it, so it is idle no more.
 func (l *Ledger) fireIdle(at int, o *order.Order) {
 	if slices.ContainsFunc(l.meta.Suspensions, func(s *order.Suspension) bool { return s.LiftedBy == "" && s.Covers(o.Spec) }) {
-		l.meta.IdleStops[at].FiredIn = l.meta.Applied
+		l.meta.IdleStops[at].DueIn = l.meta.Applied
 		l.sumAlso("", uint64(o.ID))
 	}
 	l.setRead(&l.meta.IdleStops[at], o, false)

@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
@@ -16,6 +17,7 @@ func TestALiftTakesAStopThatRevertedOnlyIfItHasBeenDueSince(t *testing.T) {
 		"RSFL": true, "RSLF": true, "RPSFL": true, "RPSLF": true, "RSLPF": true, "RSLSLF": true, "RSLSPGF": true,
 		"RSPFL": false, "RSPLF": false, "RSFPL": false, "RSLPSPLF": false, "RSPLSPGF": false,
 		"SRFL": false, "SRLF": false, "SLRF": false, "RSURFL": false, "RSLURF": false,
+		"SRGSLF": true, "SRGSFL": true, "RSPGSLF": true, "SRGSLPF": true, "SRGSPLF": false, "SRGSPGSPLF": false, "SRLSLF": false, "RSPLSGF": false,
 	} {
 		t.Run(steps, func(t *testing.T) {
 			run(t, func(r *rig) {
@@ -56,18 +58,31 @@ func TestALiftTakesAStopThatRevertedOnlyIfItHasBeenDueSince(t *testing.T) {
 	}
 }
 
-func TestOpenBug964ALiftSparesAStopThatRevertedUnderAnEarlierSuspension(t *testing.T) {
-	knownbug.Expect(t, 964, "the second lift has taken it")
+func TestOpenBug964ALiftSparesEveryStopThatRevertedBeforeItsSuspension(t *testing.T) {
+	knownbug.Expect(t, 964, "the lift has taken it")
 	r := newRig(t, ledger.Format, false)
-	r.submit(spec("stop", stopAtFive, func(s *order.Spec) { s.RetryReverts = 1 }), wire.Saved)
-	r.fall()
-	call := r.sign(laneA, "stop", order.Original)
-	call.Reverted = true
-	first := r.suspend(order.Suspension{Name: "first"})
-	r.mine(call)
-	r.operate(ledger.Op{Lift: first}, "")
-	r.liftAndCancel(r.suspend(order.Suspension{Name: "second"}), "")
-	if r.finalize(); r.Order("stop").Ended() {
-		t.Error("the second lift has taken it")
+	const stops = 10_001
+	var submissions []ledger.Submission
+	for i := range stops {
+		submissions = append(submissions, ledger.Submission{Spec: spec(fmt.Sprint(i), stopAtFive, func(s *order.Spec) { s.RetryReverts = 1 })})
+	}
+	r.do(ledger.Op{Submit: submissions})
+	for r.fall(); r.Order(fmt.Sprint(stops-1)).State != order.Queued; {
+		r.fall()
+	}
+	var calls []wire.Receipt
+	for i := range stops {
+		calls = append(calls, r.sign(laneA, fmt.Sprint(i), order.Original))
+		calls[i].Reverted = true
+	}
+	r.mine(calls...)
+	r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
+	for r.finalize(); r.Order(fmt.Sprint(stops-1)).State == order.Included; {
+		r.pass(0)
+	}
+	for i := range stops {
+		if r.Order(fmt.Sprint(i)).Ended() {
+			t.Fatal("the lift has taken it")
+		}
 	}
 }

@@ -1548,7 +1548,7 @@ func (z *idleStop) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Read)
-	o = msgp.AppendUint64(o, z.FiredIn)
+	o = msgp.AppendUint64(o, z.DueIn)
 	return
 }
 
@@ -1577,9 +1577,9 @@ func (z *idleStop) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.FiredIn, bts, err = msgp.ReadUint64Bytes(bts)
+		z.DueIn, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "FiredIn")
+			err = msgp.WrapError(err, "DueIn")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2348,7 +2348,7 @@ func (z *meta) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 		o = msgp.AppendBool(o, z.IdleStops[za0009].Read)
-		o = msgp.AppendUint64(o, z.IdleStops[za0009].FiredIn)
+		o = msgp.AppendUint64(o, z.IdleStops[za0009].DueIn)
 	}
 	return
 }
@@ -2729,9 +2729,9 @@ func (z *meta) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0012--; zb0012 == 0 {
 					break
 				}
-				z.IdleStops[za0009].FiredIn, bts, err = msgp.ReadUint64Bytes(bts)
+				z.IdleStops[za0009].DueIn, bts, err = msgp.ReadUint64Bytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "IdleStops", za0009, "FiredIn")
+					err = msgp.WrapError(err, "IdleStops", za0009, "DueIn")
 					return
 				}
 				if zb0012--; zb0012 == 0 {

@@ -66,13 +66,13 @@ type meta struct {
 	IdleStops []idleStop
 }
 
-// idleStop is a plain stop whose try was mined in vain while nothing covered it, and is not final.
+// idleStop is a plain stop whose try was mined in vain, and is not final.
 type idleStop struct {
 	Order order.ID
 	// Read means that it is in the index of triggers.
 	Read bool
-	// FiredIn is the entry in which it first fired under a suspension, or zero. It is idle no more, but earlier lifts have spared it.
-	FiredIn uint64
+	// DueIn is the entry in which it was mined or first fired under a suspension, or zero. It is idle no more, but earlier lifts have spared it.
+	DueIn uint64
 }
 
 // lastTries are the slots before Next. An order that is in one of them, and that the lifted suspension covers, gets no further try.
