@@ -1,9 +1,19 @@
-# Bug 386: with blocks slower than 20 s, a gap can pass 60 s
+# Bug 386: with blocks slower than 20 s, a gap could pass 60 s
 
-**Open.** [The wall clock](wall-clock.md) made this a condition in the guarantees. A review of those, by a model, found that it is a broken promise.
+**Fixed.** [The wall clock](wall-clock.md) made this a condition in the guarantees. A review of those, by a model, found that it is a broken promise.
 
-**Cause.** A call gets two blocks, and its no-op needs a third. With 25 s blocks, that is 75 s for a call that is signed just after one.
+**Cause.** A call got two blocks, and its no-op needed a third. With 25 s blocks, that is 75 s for a call that is signed just after one.
 
-**Left to try.** Between 20 and 30 s, a call could get one block. It would then never be bumped, and any block that passed it over would cost its try. Above 30 s, not even a call and its no-op fit. No preset has blocks slower than 12 s.
+**Fix.** Between 20 and 30 s, a call gets one block if a second would leave none for its no-op. A `block_time` over 30 s is refused, since not even those two fit.
 
-**Test.** `TestOpenBug386AGapIsFilledInTimeWithBlocksOf25Seconds` is expected to fail.
+That alone would do harm, since such a call is never raised, and one block blames nobody. So:
+
+- Its no-op starts at four times the suggested tip. Four times the lane's own offer was left out where miners wanted three times the suggested one, since that offer was a trial of a lower tip.
+- The order's next try is raised at once, and counts against it after one block. So a call that miners shun still ends.
+
+**Cost.** On such a chain, a call that one block leaves out usually loses its try, and fails if it has `once`. At exactly 30 s, so does one that is signed too late for its first block.
+No block is spare for a no-op that miners leave out. A chain that is slower than 30 s, whatever its `block_time` says, keeps two blocks for each call. No preset has blocks slower than 12 s.
+
+**The judge** required that a call had a whole block's time. It now asks for no more than 60 s less two blocks, which differs only above 20 s.
+
+**Tests.** `TestAGapIsFilledInTimeOnTheSlowestBlocks`, `TestAShunnedCallEndsOnTheSlowestBlocks` and `TestACallThatNeedsAHigherTipTradesOnTheSlowestBlocks` failed first.

@@ -205,6 +205,9 @@ func (l *Line) slow(s *Slot, v *View) bool {
 	if s.Complaint == chain.Cheap && !s.Sent && s.Attempt.Fees.Cap >= v.Head.BaseFee && len(s.Order.Attempts) <= promptRaises {
 		return true
 	}
+	if l.makesUpForABlock(s, v) && len(s.Order.Attempts) == 1 {
+		return true
+	}
 	// A higher tip helps only a transaction that nodes have seen and could pay for.
 	seen := s.Sent || s.Complaint != chain.Unanswered && s.Complaint != chain.NoFunds
 	return seen && !s.doubtful.lasts() && (s == l.first && l.passedOver(v) && l.passes-s.passes >= l.spacing(s, v) || l.doubts(s, v))

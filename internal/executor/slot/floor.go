@@ -31,6 +31,9 @@ func (l *Line) noopTip(s *Slot, v *View) uint64 {
 		shown = l.floor.tip
 	}
 	if l.first != nil && l.beat.isScarce(v) && l.isLastTurn(s, v) {
+		if l.beat.holdsOnlyTwo(v) { // Its call may have had no raise.
+			shown = max(shown, times(max(v.tipAt(s.Order), v.Prices.Suggested), farAbove))
+		}
 		if s != l.first && !l.first.isCall() {
 			shown = max(shown, l.first.Attempt.Fees.Tip)
 		}

@@ -87,7 +87,7 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 	switch {
 	case l.first == nil || v.Paused && !s.Order.Ended():
 		return false
-	case !l.isDue(s, v) || !l.hadTwoBlocks(s, v) || l.asksAgain(v):
+	case !l.isDue(s, v) || !l.hadItsBlocks(s, v) || l.asksAgain(v):
 		return false
 	case s.Ignored && s.unanswered.last < l.dueAt: // An outage may have just ended, so it is sent once more.
 		return false
@@ -106,8 +106,13 @@ func (l *Line) overdue(s *Slot, v *View) bool {
 // MayBeRecalled reports whether the slot's call could outbid a no-op. It cannot if it was signed before version 6, or has ended.
 func (s *Slot) MayBeRecalled() bool { return s.Order.SignedIn != 0 && !s.Order.Ended() }
 
-func (l *Line) hadTwoBlocks(s *Slot, v *View) bool {
-	return l.ageAtBlock(s, v) > l.beat.pace(v) && (v.mayIdle() || above(max(v.Cursor, v.Head.Number), s.Order.Attempts[0].Checked.Number) >= 2)
+// hadItsBlocks reports whether a call has had two blocks, or one if a second would leave none for its no-op.
+func (l *Line) hadItsBlocks(s *Slot, v *View) bool {
+	age, blocks := l.ageAtBlock(s, v), above(max(v.Cursor, v.Head.Number), s.Order.Attempts[0].Checked.Number)
+	if l.beat.holdsOnlyTwo(v) && l.spareBlocks(s, v) <= 0 && !v.mayIdle() {
+		return blocks >= 1
+	}
+	return age > l.beat.pace(v) && (v.mayIdle() || blocks >= 2)
 }
 
 // mustMakeWay reports whether the first call's no-op is the last hope of those behind it. It is none if they too lack room, or a lower fee.

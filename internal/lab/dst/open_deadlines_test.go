@@ -20,11 +20,3 @@ func TestOpenBug385APriceBetweenTheCeilingsCostsALaneAtMostTwoTries(t *testing.T
 		require(losers <= 2, "%d sound orders have lost a try", losers)
 	})
 }
-
-func TestOpenBug386AGapIsFilledInTimeWithBlocksOf25Seconds(t *testing.T) {
-	knownbug.Expect(t, 386, overAMinute)
-	pacedScenario(t, publicPool, 25*time.Second, func(w *world, c *modelChain) {
-		w.shunFirst(c, 0)
-		w.run(2 * gapLimit)
-	})
-}

@@ -28,6 +28,8 @@ const (
 	// noopMargin is how far the no-op's ceiling follows a call's ceiling that is raised alone.
 	noopMargin   = 2
 	maxEndpoints = 16
+	// maxBlockTime leaves a call one block of its 60 s, and its no-op another.
+	maxBlockTime = 30 * time.Second
 	maxFeeLift   = 1_000_000
 	// maxNodeFeeCap keeps a transaction's fee within 64 bits.
 	maxNodeFeeCap = 10 * params.Ether
@@ -83,6 +85,7 @@ func (c *checker) gas(place string, p *chain.Profile, f *ChainFile) (most, chain
 
 func (c *checker) profile(place string, p *chain.Profile, f *ChainFile) {
 	c.duration(place, "block_time", &p.BlockTime, f.BlockTime, time.Millisecond)
+	c.require(p.BlockTime <= maxBlockTime, place, "block_time: must be at most %s, or a stuck call and its no-op would block their address for over 60 s", maxBlockTime)
 	c.duration(place, "max_head_age", &p.MaxHeadAge, f.MaxHeadAge, time.Millisecond)
 	set(&p.EmptyBlocks, f.EmptyBlocks)
 	if f.EmptyBlocks != nil && !*f.EmptyBlocks {
