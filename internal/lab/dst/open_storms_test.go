@@ -14,10 +14,3 @@ func TestOpenBug563ShardedStormsEndInTimeAndTryNoTipWithoutCause(t *testing.T) {
 	t.Run("plain", TestShardedSeeds)
 	t.Run("guarded", TestGuardedShardedSeeds)
 }
-
-func TestOpenBug1003AStoryCountsNoTimeAsUnreadInWhichTriggersWereRead(t *testing.T) {
-	knownbug.Rare(t, 1003)
-	defer func(seed, count uint64) { *firstSeed, *seedCount = seed, count }(*firstSeed, *seedCount)
-	*firstSeed, *seedCount = 208001257, 1
-	TestSeeds(t)
-}

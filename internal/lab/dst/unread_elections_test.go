@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -41,6 +42,34 @@ func TestAStopTellsOfAnOutageThroughAnElection(t *testing.T) {
 		w.run(3 * time.Second)
 		c.nodes[1].hangs, c.nodes[2].hangs = false, false
 		w.wasUnreadFor(stop, 23*time.Second)
+	})
+}
+
+// Bug 1003. The stores are away for about as long as an outage must last to count, and the leader that hears the next reading falls at once.
+func TestAReadingThatIsUpToDateEndsASilenceThroughAnElection(t *testing.T) {
+	w := tracedWorld(208001257)
+	if failure := w.play(w.storm); failure != "" {
+		t.Error(failure)
+	}
+}
+
+func TestOpenBug1005AStopTellsOfAnOutageOnAChainThatMakesFewBlocks(t *testing.T) {
+	knownbug.Expect(t, 1005, "is said to have been unread for 0s")
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		stop := w.restingStops(c, 1)[0]
+		for _, n := range c.nodes {
+			n.hangs = true
+		}
+		c.price = -7
+		w.run(2 * c.BlockTime)
+		c.halted = true
+		w.run(20 * time.Second)
+		for _, n := range c.nodes {
+			n.hangs = false
+		}
+		w.run(5 * time.Second)
+		c.halted = false
+		w.wasUnreadFor(stop, 20*time.Second)
 	})
 }
 

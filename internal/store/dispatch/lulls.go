@@ -21,7 +21,7 @@ type lull struct {
 	readIn uint64
 	readAt time.Duration
 	begun  bool
-	// doubted means that the reading after that came late, and may only have waited for this leader.
+	// doubted means that the reading after that came late, and of too few blocks for its time, so it may only have waited for this leader.
 	doubted bool
 	// goesOn means that the last observation read nothing.
 	goesOn bool
@@ -74,7 +74,8 @@ func (l *Leader) noteReadings(c *chainState, seen *wire.Observation, firing []wi
 		u.readSince = nil
 	}
 	if seen.At.Number != u.readIn {
-		if u.doubted = !u.doubted && gap == 0 && now-u.readAt > c.longestRead(); !u.doubted {
+		silence, blocks := now-u.readAt, time.Duration(seen.At.Number-min(u.readIn, seen.At.Number))
+		if u.doubted = !u.doubted && gap == 0 && silence > c.longestRead() && silence-blocks*c.profile.BlockTime > c.profile.BlockTime; !u.doubted {
 			u.readIn, u.readAt = seen.At.Number, now
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
@@ -153,6 +154,16 @@ func TestADelayedLiftLeavesALaterSuspensionOfItsName(t *testing.T) {
 			r.Error("the later one is lifted")
 		}
 	})
+}
+
+func TestOpenBug1004ADelayedRequestWithNoPositionDoesNotUndoALift(t *testing.T) {
+	knownbug.Expect(t, 1004, "it is suspended again")
+	r := newRig(t, ledger.Format, false)
+	bare := order.Suspension{Name: "halt", ChainID: 1}
+	r.operate(ledger.Op{Lift: r.suspend(bare)}, "")
+	if r.do(ledger.Op{Suspend: &bare}); len(r.Suspensions()) > 0 {
+		r.Error("it is suspended again")
+	}
 }
 
 // Bug 750.
