@@ -14,6 +14,6 @@ That alone would do harm, since such a call is never raised, and one block blame
 **Cost.** On such a chain, a call that one block leaves out usually loses its try, and fails if it has `once`. At exactly 30 s, so does one that is signed too late for its first block.
 No block is spare for a no-op that miners leave out. A chain that is slower than 30 s, whatever its `block_time` says, keeps two blocks for each call. No preset has blocks slower than 12 s.
 
-**The judge** required that a call had a whole block's time. It now asks for no more than 60 s less two blocks, which differs only above 20 s.
+**The judge** required that a call had a whole block's time. Of one that has had one block it now asks no more than 60 s less two blocks, which differs only above 20 s.
 
 **Tests.** `TestAGapIsFilledInTimeOnTheSlowestBlocks`, `TestAShunnedCallEndsOnTheSlowestBlocks` and `TestACallThatNeedsAHigherTipTradesOnTheSlowestBlocks` failed first.

@@ -53,7 +53,9 @@ func (k *checker) auditNoop(r *record, now order.Time) {
 func (k *checker) auditPatience(o *order.Order) {
 	c, key := k.w.chain(o.Spec.ChainID), keyOf(o.Signer)
 	waited, least := k.w.now-k.w.signatureAt(o.Attempts[0].Signature[:]).proposed, max(min(leastPatience, gapLimit-3*c.period), c.period)
-	least = min(least, gapLimit-2*c.period) // Its next block would leave none for its no-op.
+	if c.head.Number == o.Attempts[0].Checked.Number+1 { // A second block may leave none for its no-op.
+		least = min(least, gapLimit-2*c.period)
+	}
 	lacksIt := func(n *node) bool { return n.pool[key][o.Nonce] == nil || !c.head.affords(n.pool[key][o.Nonce]) }
 	switch {
 	case o.Failure.Reason == order.Delayed && c.source.isRefused(o.Appended) && !k.awaitsItsTag(c, o): // It can never run.
