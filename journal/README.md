@@ -624,6 +624,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1003](bug-1003-unread-time-across-two-elections.md) | A story counts a moment too much as unread |
 | [1004](bug-1004-a-late-request-without-a-position.md) | A pause or a suspension without a position acts if it arrives late |
 | [1005](bug-1005-an-outage-on-a-quiet-chain.md) | A story misses an outage on a chain that makes few blocks |
+| [1006](bug-1006-a-resting-order-escapes-a-lift.md) | An order that rested after skips escaped `lift --cancel` |
 | [1020](bug-1020-a-firing-on-a-starved-host.md) | A large firing deposed a leader whose host was short of CPU |
 | [1021](bug-1021-witnesses-in-line-for-the-lock.md) | Beside a large book, a new leader resigned just after its election |
 | [1022](bug-1022-reads-of-ended-orders.md) | Many reads of ended orders at once deposed a starved leader |

@@ -93,10 +93,16 @@ func (s *Suspension) Failed(o *Order) bool {
 	return o.Rehearsal != nil && o.Rehearsal.FailedIn >= s.SetIn
 }
 
-// IsDue reports whether an order is queued or blocked, or would be queued but for a hold.
+// IsDue reports whether an order is queued or blocked, or would be queued but for a hold or a rest.
 func (o *Order) IsDue(now Time) bool {
 	held := o.State == Waiting && o.Hold != 0 && o.Spec.Trigger == nil && o.Spec.After == "" && o.Spec.NotBefore <= now
-	return o.State == Queued || o.Blocked() || held
+	return o.State == Queued || o.Blocked() || held || o.restsAfterTries()
+}
+
+// restsAfterTries reports whether only its many skips or delays keep an order from its next try. A stop's trigger is not read meanwhile.
+func (o *Order) restsAfterTries() bool {
+	return o.State == Waiting && o.Scheduled && o.Hold == 0 && o.Failure == nil && !o.Dependency.Waits() &&
+		o.LastCheck != nil && o.LastCheck.RestUntil > max(o.Spec.NotBefore, 0)
 }
 
 // DueIn returns the entry from which a covered order that is open and has no slot was due, or zero if it has not been due

@@ -48,7 +48,8 @@ func (l *lifts) isStopped(o *order.Order) bool {
 		return false
 	}
 	held := o.Hold != 0 && o.Spec.Trigger == nil && o.Spec.After == "" && o.Spec.NotBefore <= l.at
-	return !o.Ended() && (o.State == order.Queued || o.Blocked() || held || o.HasSlot() && !o.IsCarrier() && !o.FillsFence())
+	rests := o.State == order.Waiting && o.Failure == nil && o.WaitsFor() == order.ByEarlierTry && o.LastCheck != nil && o.LastCheck.RestUntil > o.Spec.NotBefore
+	return !o.Ended() && (o.State == order.Queued || o.Blocked() || held || rests || o.HasSlot() && !o.IsCarrier() && !o.FillsFence())
 }
 
 func awaitsFinalityInVain(o *order.Order) bool {

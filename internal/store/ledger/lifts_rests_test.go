@@ -1,0 +1,50 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/contracts"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
+	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+)
+
+// Bug 1006.
+func TestALiftTakesAnOrderThatRestsAfterSkips(t *testing.T) {
+	for name, c := range map[string]struct {
+		stop bool
+		// before is what passes between the last skip and the suspension, and under what passes until the lift.
+		before, under time.Duration
+		spared        bool
+	}{
+		"for all of its suspension":              {},
+		"a stop, for all of it":                  {stop: true},
+		"a stop, whose trigger is read too late": {stop: true, under: time.Minute},
+		"but no stop whose rest had ended":       {stop: true, before: time.Minute, spared: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runGuarded(t, func(r *guardRig) {
+				s := spec("a", r.lastsADay)
+				if c.stop {
+					stopAtFive(s)
+				}
+				r.accept(s)
+				r.fates(outcomes{"a": contracts.ConditionFalse})
+				for !r.Order("a").Scheduled {
+					r.fall()
+					must.Do(t, r.try(laneA, guardA, "a"))
+					r.include(laneA)
+					r.finalize()
+				}
+				r.pass(c.before)
+				lift := r.suspend(order.Suspension{Name: "all"})
+				r.pass(c.under)
+				r.liftAndCancel(lift, "")
+				if r.do(ledger.Op{}); r.Order("a").Ended() == c.spared {
+					r.Errorf("it is %s", r.Order("a").State)
+				}
+			})
+		})
+	}
+}
