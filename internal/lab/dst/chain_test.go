@@ -105,6 +105,7 @@ type block struct {
 	chain.Head
 	parent     *block
 	minedAt    time.Duration
+	lostAt     time.Duration
 	conditions conditions
 	market     market
 	tickets    tickets
@@ -414,6 +415,7 @@ func (c *modelChain) fork(number uint64, kept bool) {
 	c.w.logf("chain %d forks after block %d", c.ID, number)
 	height, used := c.head.Number, c.head.nonces
 	for ; c.head.Number > number; c.head = c.head.parent {
+		c.head.lostAt = c.w.now
 		for _, r := range c.head.receipts {
 			c.w.counts["transactions reorged"]++
 			for _, n := range c.nodes {

@@ -57,8 +57,8 @@ func awaitsFinalityInVain(o *order.Order) bool {
 		(o.Inclusion.Outcome == order.CallReverted || o.Inclusion.Outcome == order.NoopMined)
 }
 
-// noteIdle takes an entry's changes, and its readings. The log does not say whether it heeded those.
-func (k *checker) noteIdle(command *ledger.Command, changes []ledger.Change, either, now []*order.Suspension) {
+// noteIdle takes an entry's changes, and its readings. One that is followed, and fires a stop under a suspension, makes that stop due.
+func (k *checker) noteIdle(command *ledger.Command, outcomes []ledger.Outcome, changes []ledger.Change, either, now []*order.Suspension) {
 	l := &k.lifts
 	for _, change := range changes {
 		if o := change.New; k.version >= order.MarksDueFrom && awaitsFinalityInVain(o) && !awaitsFinalityInVain(change.Old) {
@@ -69,7 +69,7 @@ func (k *checker) noteIdle(command *ledger.Command, changes []ledger.Change, eit
 			}
 		}
 	}
-	for _, op := range command.Ops {
+	for i, op := range command.Ops {
 		for id := range l.idle {
 			r := k.byID[id]
 			if op.Observation == nil || r == nil || r.order().Spec.Trigger == nil || !anyCovers(either, r.order()) {
@@ -81,6 +81,9 @@ func (k *checker) noteIdle(command *ledger.Command, changes []ledger.Change, eit
 			}
 			if slices.ContainsFunc(op.Observation.Readings, fires) {
 				l.idle[id], l.touched[r] = false, true
+				if outcomes[i].Followed != nil && awaitsFinalityInVain(r.order()) && anyCovers(l.standing, r.order()) && anyCovers(k.suspensions, r.order()) {
+					l.stopped[r] = true
+				}
 			}
 		}
 	}
@@ -117,7 +120,7 @@ func (k *checker) noteLift(lift *wire.Lift) {
 }
 
 // auditLifts takes an entry whose changes have been audited. earlier is how many lifts had been made before it.
-func (k *checker) auditLifts(state *ledger.Ledger, command *ledger.Command, changes []ledger.Change, earlier int) {
+func (k *checker) auditLifts(state *ledger.Ledger, command *ledger.Command, outcomes []ledger.Outcome, changes []ledger.Change, earlier int) {
 	l, now := &k.lifts, state.Suspensions()
 	l.at = command.Time
 	if l.stopped == nil {
@@ -125,7 +128,7 @@ func (k *checker) auditLifts(state *ledger.Ledger, command *ledger.Command, chan
 		l.idle, l.inVain = map[order.ID]bool{}, map[order.ID]bool{}
 	}
 	either := slices.Concat(l.standing, now, k.suspensions)
-	if k.noteIdle(command, changes, either, now); len(either) == 0 {
+	if k.noteIdle(command, outcomes, changes, either, now); len(either) == 0 {
 		return
 	}
 	var changed []*record
@@ -346,6 +349,7 @@ func TestALiftTakesAStopThatRevertedBeforeItsSuspensionOnlyIfItFiresUnderIt(t *t
 						w.movePrice(c, 1)
 					}
 					require(w.order(stop).HasSlot() != w.order(stop).Spec.Guarded, "it is %s", w.order(stop).State)
+					require(w.checker.lifts.stopped[w.checker.record(stop.Key)] == story.fires, "the checker is wrong about whether a lift must take it")
 					if story.final {
 						w.run(130 * blockTime)
 					}

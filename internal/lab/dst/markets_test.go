@@ -121,7 +121,12 @@ func (w *world) disturb(c *modelChain, span time.Duration, stranded map[order.Sl
 		var signed map[order.Slot]*record
 		during("a fee past the ceiling", func() {
 			c.baseFee, began = 60*gwei, w.now
-			w.after(c.BlockTime+time.Second, func() { signed = maps.Clone(w.checker.slots) })
+			w.after(c.BlockTime+time.Second, func() {
+				signed = maps.Clone(w.checker.slots)
+				maps.DeleteFunc(signed, func(slot order.Slot, _ *record) bool { // The rise explains no earlier no-op.
+					return slices.ContainsFunc(w.checker.at(slot).Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })
+				})
+			})
 		}, func() {
 			c.baseFee = usualBaseFee
 			for slot := range signed {

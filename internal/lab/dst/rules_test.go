@@ -44,7 +44,7 @@ func (k *checker) audit(state *ledger.Ledger, command *ledger.Command, outcomes 
 	for _, change := range changes {
 		k.auditChange(k.withItsTerms(k.withSignatures(change.New)), command.Time)
 	}
-	k.auditLifts(state, command, changes, earlierLifts)
+	k.auditLifts(state, command, outcomes, changes, earlierLifts)
 	for i := range command.Ops {
 		k.auditShrink(state, &command.Ops[i])
 	}

@@ -113,7 +113,7 @@ func (k *checker) noteHindrances(state *ledger.Ledger, command *ledger.Command) 
 
 func (k *checker) auditStory(old, o *order.Order, now order.Time) {
 	s := o.Story
-	if k.version < order.StoriesFrom || k.rollbacks > 0 || k.w.foundedAt != 0 {
+	if k.version < order.StoriesFrom || k.w.foundedAt != 0 && k.w.foundedAt < order.StoriesFrom {
 		return
 	}
 	if s == nil {

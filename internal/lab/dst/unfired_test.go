@@ -38,7 +38,7 @@ func TestAnUnfiredStopThatAPoolHoldsKeepsItsTry(t *testing.T) {
 				scenario(t, f, func(w *world, c *modelChain) {
 					stops, _ := w.unfires(c, 2, lost)
 					reorged := w.now
-					givenUp := w.until(20*time.Second, func() bool { return w.order(stops[1]).Newest().Kind == order.Noop })
+					givenUp := w.until(22*time.Second, func() bool { return w.order(stops[1]).Newest().Kind == order.Noop })
 					require(!givenUp, "a stop that the pool holds gets a no-op %s after the reorg", w.now-reorged)
 					c.price, c.shunned = -1, nil
 					w.runsWithoutNoop(stops[1])
@@ -53,7 +53,7 @@ func TestUnfiredStopsThatNodesHaveLostCostNoSoundCallItsTry(t *testing.T) {
 	for _, f := range []flavour{publicPool, sequencer, privatePool} {
 		t.Run(f.name, func(t *testing.T) {
 			scenario(t, f, func(w *world, c *modelChain) {
-				const count, most = 40, 30 * time.Second
+				const count, most = 40, 27 * time.Second
 				stops, sound := w.unfires(c, count, count+1)
 				reorged := w.now
 				c.shunned = nil

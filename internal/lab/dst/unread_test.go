@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
+	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -16,8 +17,14 @@ type lulls struct {
 	hindrance
 	block   uint64
 	heardAt order.Time
-	// unsaved has when a leader last heard a reading of each block that the log lacks.
-	unsaved map[uint64]order.Time
+	// unsaved are the readings that leaders have heard and the log lacks, oldest first.
+	unsaved []hearing
+}
+
+type hearing struct {
+	block uint64
+	at    order.Time
+	by    *dispatch.Leader
 }
 
 func (h *hindrances) lullsOf(chainID uint64) *lulls {
@@ -25,7 +32,7 @@ func (h *hindrances) lullsOf(chainID uint64) *lulls {
 		h.lulls = map[uint64]*lulls{}
 	}
 	if h.lulls[chainID] == nil {
-		h.lulls[chainID] = &lulls{unsaved: map[uint64]order.Time{}}
+		h.lulls[chainID] = new(lulls)
 	}
 	return h.lulls[chainID]
 }
@@ -36,21 +43,27 @@ func (k *checker) heard(s *store, seen *wire.Observation) {
 	answersAll := seen.At != (order.BlockRef{}) && seen.Book.Oldest == 0 && !seen.Book.Inherited
 	counts := s.machine == k.w.leader() && s.ledger.Chain(seen.ChainID) != nil && seen.Epoch == s.ledger.Chain(seen.ChainID).Epoch
 	if counts && (len(seen.Readings) > 0 || answersAll) {
-		quiet.unsaved[seen.At.Number] = now
+		quiet.unsaved = append(quiet.unsaved, hearing{seen.At.Number, now, s.leader})
 	}
 }
 
-// readingSaved takes an observation that the log has committed.
+// readingSaved takes an observation that the log has committed. Its leader has then lost none that it heard before, proposed or not.
 func (k *checker) readingSaved(seen *wire.Observation) {
 	quiet := k.hindrances.lullsOf(seen.ChainID)
-	now, heard := quiet.unsaved[seen.At.Number]
-	if delete(quiet.unsaved, seen.At.Number); !heard || seen.At.Number == quiet.block {
-		return
+	last := len(quiet.unsaved) - 1
+	for last >= 0 && quiet.unsaved[last].block != seen.At.Number {
+		last--
 	}
-	if now.Sub(quiet.heardAt) > k.w.chain(seen.ChainID).BlockTime+2*time.Second {
-		quiet.spans = append(quiet.spans, [2]order.Time{quiet.heardAt, now})
+	for _, h := range quiet.unsaved[:last+1] {
+		if h.by != quiet.unsaved[last].by || h.block == quiet.block {
+			continue
+		}
+		if h.at.Sub(quiet.heardAt) > k.w.chain(seen.ChainID).BlockTime+2*time.Second {
+			quiet.spans = append(quiet.spans, [2]order.Time{quiet.heardAt, h.at})
+		}
+		quiet.block, quiet.heardAt = h.block, h.at
 	}
-	quiet.block, quiet.heardAt = seen.At.Number, now
+	quiet.unsaved = quiet.unsaved[last+1:]
 }
 
 // mostUnread returns for how much of a time a chain's triggers can have been unread.
@@ -85,5 +98,26 @@ func TestTheCheckerAllowsUnreadOnlyForAnOutage(t *testing.T) {
 		waits[order.ByUnread] = 5 * time.Second
 		story.Waits = waits.Pack()
 		objects("for unread", func() { w.checker.auditWaits(&o) })
+	})
+}
+
+func TestTheCheckerTakesNoReadingThatALeaderDroppedForAnOutage(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		quiet := w.checker.hindrances.lullsOf(c.ID)
+		defer func(was lulls) { *quiet = was }(*quiet)
+		// unread has one leader hear a block each second, of which only the tenth is saved, by the same or another.
+		unread := func(first, last *dispatch.Leader) time.Duration {
+			*quiet = lulls{heardAt: w.wall()}
+			for block := range uint64(9) {
+				quiet.unsaved = append(quiet.unsaved, hearing{1 + block, w.wall().Add(time.Duration(1+block) * time.Second), first})
+			}
+			end := w.wall().Add(10 * time.Second)
+			quiet.unsaved = append(quiet.unsaved, hearing{10, end, last})
+			w.checker.readingSaved(&wire.Observation{ChainID: c.ID, At: order.BlockRef{Number: 10}})
+			return w.checker.mostUnread(c.ID, w.wall(), end)
+		}
+		one, other := new(dispatch.Leader), new(dispatch.Leader)
+		require(unread(one, one) < time.Second, "what a leader heard and dropped passes for an outage")
+		require(unread(one, other) >= 10*time.Second, "what was lost with its leader counts as read")
 	})
 }

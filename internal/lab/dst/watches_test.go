@@ -48,7 +48,8 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 		r.cancelling = r.cancelling || slices.ContainsFunc(v.chain.atHeight[number], func(b *block) bool {
 			now := v.owedAt(b, stopID(subject), common.Address{})
 			name := tradeName(now.id, now.version)
-			return !bytes.Contains(o.Spec.Call.Data, []byte(name)) || v.tradesBy(b)[name] > 0 || isSigned && !v.owedAt(b, stopID(subject), v.definition.Resolver).allows(o.Spec)
+			disowns := !bytes.Contains(o.Spec.Call.Data, []byte(name)) || isSigned && !v.owedAt(b, stopID(subject), v.definition.Resolver).allows(o.Spec)
+			return disowns && v.isSinceAnswer(b, o.Spec) || v.tradesBy(b)[name] > 0
 		})
 	}
 	if !slices.ContainsFunc(r.sent, o.Spec.Equal) {
@@ -75,13 +76,19 @@ func (k *checker) auditRun(r *record, old *order.Order) {
 	require(recent || !k.w.healed, "%s is signed on terms that the resolver has long stopped giving", r.key)
 }
 
+// isSinceAnswer reports whether a block is no older than the one whose answer gave a run its terms.
+func (v *venue) isSinceAnswer(b *block, spec *order.Spec) bool {
+	return slices.ContainsFunc(v.chain.atHeight[spec.MinBlock], func(own *block) bool { return own.minedAt <= b.minedAt })
+}
+
 // hasDisowned reports whether a spec is a run's that some block since its own has not allowed. v may be nil.
 func (v *venue) hasDisowned(spec *order.Spec) bool {
 	_, subject := order.RunOf(spec.Key)
 	for number := spec.MinBlock - min(spec.MinBlock, finalityBlocks); v != nil && subject != "" && number <= v.chain.head.Number+v.chain.finality; number++ {
 		if slices.ContainsFunc(v.chain.atHeight[number], func(b *block) bool {
-			isLater := slices.ContainsFunc(v.chain.atHeight[spec.MinBlock], func(own *block) bool { return own.minedAt <= b.minedAt })
-			return isLater && b.minedAt >= v.firstSigned[stem(spec.Call.Data)]-v.chain.MaxHeadAge && !v.owedAt(b, stopID(subject), v.definition.Resolver).allows(spec)
+			// A lost block's answer stands only while it is fresh.
+			stands := b.lostAt == 0 || v.chain.w.now-b.lostAt <= v.chain.MaxHeadAge
+			return stands && v.isSinceAnswer(b, spec) && b.minedAt >= v.firstSigned[stem(spec.Call.Data)]-v.chain.MaxHeadAge && !v.owedAt(b, stopID(subject), v.definition.Resolver).allows(spec)
 		}) {
 			return true
 		}
