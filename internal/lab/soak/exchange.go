@@ -47,7 +47,7 @@ func (r *run) trade(ctx context.Context) {
 		if last = last.Add(time.Duration(2*pairs) * time.Second / time.Duration(r.Rate)); time.Since(last) > time.Second {
 			last = time.Now()
 		}
-		orders, api, modern := make([]*Order, 2*pairs), cmp.Or(r.audited, r.api), r.upgraded.Load()
+		orders, api, modern := make([]*Order, 2*pairs), cmp.Or(r.audited, r.api), r.hasServices.Load()
 		r.locked(func() {
 			for i := range orders {
 				orders[i] = newOrder(r.Seed, len(r.record.Orders), modern)

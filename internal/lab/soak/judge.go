@@ -23,8 +23,6 @@ const (
 	blockedFor = 23 * time.Second
 	// deadline is that time for any call, whatever has kept it.
 	deadline = 38 * time.Second
-	// releaseUnfiredFor is that time in the last release's manual, for a stop whose trigger is false again. It holds until the upgrade ends.
-	releaseUnfiredFor = 5 * time.Second
 	// failsFor is how long a signed stop's check must fail before that is the reason for its no-op: 5 s, and the two that any failure takes.
 	failsFor = 7 * time.Second
 
@@ -277,11 +275,11 @@ func (c *court) judgeOrder(o *Order) {
 		slots[t.slot] = true
 		c.judgeSignature(o, t)
 	}
-	ends := c.judgedEnds(s, o.Ends)
+	ends := c.judgedEnds(o, o.Ends)
 	for _, e := range ends {
 		tries[e.Try] = true
 	}
-	for _, e := range slices.Concat(c.judgedEnds(s, o.LostEnds), ends) {
+	for _, e := range slices.Concat(c.judgedEnds(o, o.LostEnds), ends) {
 		c.judgeEnd(o, e)
 	}
 	c.judgeTurn(o, end)
@@ -549,14 +547,10 @@ func (c *court) keptBack(o *Order, t *tx) bool {
 	signed, replaced := c.signed[t.slot], c.noops[t.slot]
 	checked := c.blocks[c.Journal[t.hash].CheckedBlock]
 	unfired := checked != nil && c.canonical[checked.Number] != checked || replaced-signed > int64(firedFor-2*time.Second)
-	if o.isStop() && unfired {
-		byRelease := c.faulted(replaced, math.MaxInt64, func(f Fault) bool { return f.Name == upgrading })
-		return c.blocked(t) || byRelease && c.held(t) >= releaseUnfiredFor
-	}
 	if !c.blocked(t) {
 		return false
 	}
-	if (o.isStop() || o.Kind == blocked) && c.justLapsed(o, t) {
+	if o.isStop() && unfired || (o.isStop() || o.Kind == blocked) && c.justLapsed(o, t) {
 		return true
 	}
 	failedCheck := c.lapsed(o, signed, replaced) || o.Kind == pulled && c.outlivedPrice(t)

@@ -111,10 +111,23 @@ func (c *court) judgeMembers(o *Order, end *End) {
 }
 
 // judgedEnds leaves out the carried tries that an order gave up. They are numbered anew when an earlier one runs, and the audit judges them.
-func (c *court) judgedEnds(s story, ends []End) []End {
-	if !s.carried() { // A restore may have lost the only record of a carrier that was never sent.
-		return slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Carried && c.Lost.overlaps(e.Seen, e.Seen) })
+func (c *court) judgedEnds(o *Order, ends []End) []End {
+	if !c.stories[o.N].carried() { // A restore may have lost the only record of a carrier that was never sent.
+		return slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Carried && c.Lost.overlaps(e.Seen, e.Seen) && c.mayEndUnsent(o, e) })
 	}
 	ends = slices.DeleteFunc(slices.Clone(ends), func(e End) bool { return e.Rearmed })
 	return slices.CompactFunc(ends, func(a, b End) bool { return a.Reason == b.Reason && a.OutOfTurn == b.OutOfTurn })
+}
+
+// mayEndUnsent reports whether a try that no node saw can have ended for a reason.
+func (c *court) mayEndUnsent(o *Order, e End) bool {
+	switch e.Reason {
+	case "delayed", "fenced":
+		return true
+	case "policy":
+		return c.faulted(o.Born, e.Seen, func(f Fault) bool { return f.Forbids })
+	case "simulation_reverted":
+		return c.lapsed(o, o.Born, e.Seen)
+	}
+	return c.isTrue(o, e)
 }

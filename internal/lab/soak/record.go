@@ -132,7 +132,7 @@ type Order struct {
 	N       int
 	Kind    kind
 	ChainID uint64
-	// Modern means that the cluster had been upgraded, and so takes every field, and has a webhook.
+	// Modern means that the cluster had been given its source and its webhook. Only then do orders use every field.
 	Modern bool
 	// Limited means that it gives a gas limit if its kind can, though it is not among the tenth that always do.
 	Limited bool

@@ -2,14 +2,13 @@ package soak
 
 import "testing"
 
-func TestOnlyTheLastReleaseMayGiveAnUnfiredStopAnEarlyNoop(t *testing.T) {
+func TestNoBuildMayGiveAnUnfiredStopAnEarlyNoop(t *testing.T) {
 	for name, c := range map[string]struct {
 		upgraded, noop int
 		orphaned, may  bool
 	}{
-		"during the upgrade":       {20, 11, true, true},
-		"sooner than it promised":  {20, 8, true, false},
-		"though it is still fired": {20, 11, false, false},
+		"during the upgrade":       {20, 11, true, false},
+		"though it is still fired": {10, 30, false, false},
 		"after the upgrade":        {10, 11, true, false},
 		"after the usual wait":     {10, 30, true, true},
 	} {

@@ -56,7 +56,7 @@ func (r *run) outage(name string, s *service) card {
 	}
 }
 
-// addServices names the source and the receiver in every node's file. The last release would refuse their tables.
+// addServices names the source and the receiver in every node's file.
 func (r *run) addServices() {
 	var file config.File
 	path, secret := r.cluster.Paths().Config(), filepath.Join(r.Dir, "books.secret")

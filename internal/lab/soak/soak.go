@@ -71,7 +71,7 @@ type run struct {
 	apiConfig    client.Config
 	auditSetup   audit.Setup
 	audit        *audit.Record
-	upgraded     atomic.Bool
+	hasServices  atomic.Bool
 	// trading is held to read by each call of the exchange, and to write by a recovery.
 	trading          sync.RWMutex
 	stopEvents       func()
@@ -265,9 +265,9 @@ func (r *run) play() {
 	third, cancel := context.WithTimeout(going, r.Duration/3)
 	defer cancel()
 
-	r.upgrade()
 	r.addServices()
-	r.upgraded.Store(true)
+	r.hasServices.Store(true)
+	r.upgrade()
 	r.addWatches()
 	for _, id := range roomyChains {
 		watchers.Go(func() { r.tradeOnChain(watching, going, id) })

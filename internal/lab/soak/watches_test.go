@@ -104,6 +104,7 @@ func TestTheJudgeOfWatchesBlockedStopsAndEnforcedConditions(t *testing.T) {
 		{"one that reverts while it is true", "untrue_reason", func(w *world) { w.revertsAt(enforced, low, high) }},
 
 		{"a lost try in a carrier that was never sent", "", func(w *world) { w.losesTry(true, 1) }},
+		{"one that is blamed on miners", "untrue_reason", func(w *world) { w.losesTry(true, 1); w.Orders[0].LostEnds[0].Reason = "unincludable" }},
 		{"one that no restore has lost", "untrue_reason", func(w *world) { w.losesTry(true, 9) }},
 		{"a lost plain try with no call", "untrue_reason", func(w *world) { w.losesTry(false, 1) }},
 	} {
