@@ -14,6 +14,11 @@ import {Calls} from "./Calls.sol";
 /// A view's record has the words that it asked for, as far as they were returned, or the reason for its revert.
 /// No frame is reverted, so storage stays warm, and later views see what an update has stored.
 /// The exception is a rehearsal: a call in a frame that is reverted, so that none sees what another did.
+///
+/// A tour is several such readings, each in a frame that is reverted. So none sees another's updates.
+///
+///     calldata  TOUR(3), then for each reading size(3) and its calldata, with UNDONE added to its sharedSize
+///     reply     for each reading size(3) and its reply, up to the first whose frame lacks gas
 contract Lens is Calls {
     /// Covers writing a record and starting on the next.
     uint256 private constant RESERVE = 10_000;
@@ -21,19 +26,25 @@ contract Lens is Calls {
     uint256 private constant REHEARSAL = 255;
     /// Stands for sharedSize in the calldata of a rehearsal's frame.
     uint256 private constant IN_FRAME = 0xffffff;
+    uint256 private constant TOUR = 0xfffffe;
+    /// Has a reading revert with its reply.
+    uint256 private constant UNDONE = 0x800000;
+    /// Covers copying the longest reply that a tour can have.
+    uint256 private constant TOUR_RESERVE = 300_000;
 
     /// An update may give change, as it may to the guard.
     receive() external payable {}
 
     fallback() external {
         if (number(0, 3) == IN_FRAME) runFrame();
+        if (number(0, 3) == TOUR) tour();
         uint256 reply = top();
         assembly ("memory-safe") {
             mstore(reply, basefee())
             mstore(add(reply, 32), timestamp())
             mstore(0x40, add(reply, 64))
         }
-        uint256 at = 3 + number(0, 3);
+        uint256 at = headSize();
         while (at < msg.data.length) {
             uint256 gasBefore = gasleft();
             uint256 record = open(0, 0);
@@ -42,7 +53,37 @@ contract Lens is Calls {
             close(record, outcome, 0, gasBefore);
             if (outcome == Outcome.NotReached) break;
         }
-        finish(reply);
+        if (number(0, 3) < UNDONE) finish(reply);
+        undo(reply);
+    }
+
+    /// Returns where the shared bytes end.
+    function headSize() private pure returns (uint256) {
+        return 3 + (number(0, 3) % UNDONE);
+    }
+
+    function tour() private {
+        unchecked {
+            uint256 reply = top();
+            for (uint256 at = 3; at < msg.data.length; ) {
+                uint256 size = number(at, 3);
+                if (gasleft() < TOUR_RESERVE + size * GAS_PER_BYTE + 2 * CALL_MARGIN) break;
+                uint256 told;
+                assembly ("memory-safe") {
+                    calldatacopy(mload(0x40), add(at, 3), size)
+                    pop(call(sub(gas(), TOUR_RESERVE), address(), 0, mload(0x40), size, 0, 0))
+                    told := returndatasize()
+                }
+                if (told == 0) break;
+                assembly ("memory-safe") {
+                    mstore(mload(0x40), shl(232, told))
+                    mstore(0x40, add(mload(0x40), 3))
+                }
+                keep(0, told);
+                at += 3 + size;
+            }
+            finish(reply);
+        }
     }
 
     function read(uint256 at) private returns (Outcome outcome, uint256 next) {
@@ -61,17 +102,17 @@ contract Lens is Calls {
     /// Calls the lens itself with the shared bytes, which so keep their places, the rehearsal as an update, and where that is.
     function rehearse(uint256 at, uint256 end) private returns (Outcome outcome) {
         unchecked {
-            uint256 headSize = 3 + number(0, 3);
-            uint256 size = headSize + end - at;
+            uint256 head = headSize();
+            uint256 size = head + end - at;
             uint256 kept = RESERVE + CALL_MARGIN;
             if (gasleft() < kept + size * GAS_PER_BYTE + CALL_MARGIN) return Outcome.NotReached;
             assembly ("memory-safe") {
                 let input := mload(0x40)
                 mstore(input, shl(232, IN_FRAME))
-                calldatacopy(add(input, 3), 3, sub(headSize, 3))
-                calldatacopy(add(input, headSize), at, sub(end, at))
+                calldatacopy(add(input, 3), 3, sub(head, 3))
+                calldatacopy(add(input, head), at, sub(end, at))
                 mstore8(add(input, sub(size, 17)), 0)
-                mstore(add(input, size), shl(232, headSize))
+                mstore(add(input, size), shl(232, head))
                 pop(call(sub(gas(), kept), address(), 0, input, add(size, 3), 0, 0))
                 outcome := 3 // NotReached, if the frame itself ran out of gas.
                 if returndatasize() {
@@ -88,8 +129,13 @@ contract Lens is Calls {
         uint256 record = open(0, 0);
         (Outcome outcome, ) = read(number(msg.data.length - 3, 3));
         close(record, outcome, 0, 0);
+        undo(record);
+    }
+
+    /// Reverts with everything from `first` on.
+    function undo(uint256 first) private pure {
         assembly ("memory-safe") {
-            revert(record, sub(mload(0x40), record))
+            revert(first, sub(mload(0x40), first))
         }
     }
 }

@@ -16,19 +16,24 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 )
 
-// read makes a reading from address zero, at the base fee.
-func (r *rig) read(reading *contracts.Reading, gas uint64) *contracts.Sight {
+// callLens calls it from address zero, at the base fee.
+func (r *rig) callLens(data []byte, gas uint64) []byte {
 	const plenty = "0xffffffffffffffffffffffff"
 	head := must.Get(r.node.HeaderByNumber(r.Context(), nil))
 	var answer hexutil.Bytes
 	must.Do(r, r.node.Client().Call(&answer, "eth_call",
 		map[string]any{
 			"from": common.Address{}, "to": contracts.LensAddress, "gas": hexutil.Uint64(gas),
-			"gasPrice": (*hexutil.Big)(head.BaseFee), "data": hexutil.Bytes(must.Get(reading.Encode())),
+			"gasPrice": (*hexutil.Big)(head.BaseFee), "data": hexutil.Bytes(data),
 		},
 		(*hexutil.Big)(head.Number),
 		map[common.Address]any{{}: map[string]any{"balance": plenty}, contracts.LensAddress: map[string]any{"code": hexutil.Bytes(contracts.LensCode()), "balance": plenty}}))
-	sight := must.Get(reading.Decode(answer))
+	return answer
+}
+
+func (r *rig) read(reading *contracts.Reading, gas uint64) *contracts.Sight {
+	sight := must.Get(reading.Decode(r.callLens(must.Get(reading.Encode()), gas)))
+	head := must.Get(r.node.HeaderByNumber(r.Context(), nil))
 	if sight.BaseFee.CmpBig(head.BaseFee) != 0 || sight.Time != head.Time {
 		r.Errorf("the lens saw base fee %v and time %d, and the block has %v and %d", sight.BaseFee, sight.Time, head.BaseFee, head.Time)
 	}

@@ -68,8 +68,13 @@ func (l *SiftLoad) HasRoom() bool { return l.items < l.most && l.bytes < l.mostB
 // Copies returns how often it may hold one order.
 func (l *SiftLoad) Copies(spec *order.Spec) int { return max(l.mostBytes/spec.Msgsize(), 1) }
 
-// Calls is about how many it takes, with its canaries. Each list of feeds takes one for its conditions, and one for its orders' calls.
+// Calls is about how many it takes, with its canaries. Conditions take one and orders' calls another, and those behind feeds take their own.
 func (l *SiftLoad) Calls() int {
-	const ordersInCall = 200
-	return 1 + len(l.behind)*(1+min(l.orders, 1)) + (l.orders+ordersInCall-1)/ordersInCall
+	// The lens takes so many signed prices of the usual size.
+	const ordersInCall, feedsInCall = 200, 64
+	lists, bare := len(l.behind), 0
+	if l.behind[""] {
+		lists, bare = lists-1, 1
+	}
+	return 1 + (bare+(lists+feedsInCall-1)/feedsInCall)*(1+min(l.orders, 1)) + (l.orders+ordersInCall-1)/ordersInCall
 }

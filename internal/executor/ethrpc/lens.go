@@ -15,8 +15,8 @@ import (
 )
 
 // Views share calls of the lens, which are direct calls whose code comes from a state override. Each view gets its whole allowance
-// or is not reached, and those that a node's cap on gas leaves unreached go in further calls. No frame is reverted, so a call
-// that runs an update holds only the views that are to see what it stores.
+// or is not reached, and those that a node's cap on gas leaves unreached go in further calls. The views that are to see
+// what some updates store are one reading with those, and a call makes a tour of such readings.
 // A view with a sender is a rehearsal of an order's call. The lens then stands at that sender, or at the guard.
 
 const (
@@ -30,15 +30,18 @@ var lensCode = contracts.LensCode()
 
 func isView(q *chain.Query) bool { return q.ViewGas != 0 }
 
-// company is equal for the views that may share a call of the lens. It is zero for the views that follow no update.
+// stand is equal for the views that may share a call of the lens.
+type stand struct{ from, guard common.Address }
+
+// company is equal for those that may share a reading. It is zero for the views that follow no update.
 type company struct {
-	from, guard common.Address
+	stand
 	// updates names their feeds. In one read, each of those has one update call and one string of bytes.
 	updates string
 }
 
 func companyOf(q *chain.Query) company {
-	of := company{from: q.From, guard: q.Guard}
+	of := company{stand: stand{q.From, q.Guard}}
 	for i := range q.Supplies {
 		of.updates += order.NameOfFeeds([]order.Feed{q.Supplies[i].Feed})
 	}
@@ -61,78 +64,123 @@ type glance struct {
 	// query is its index. skipped is how many words of that query's window come before the view's.
 	query, skipped int
 	asked          *chain.Query
+	company        company
 }
 
 func glancesOf(q *chain.Query, index int) (glances []glance) {
-	own := len(q.Call.Data) - q.Appended
+	own, company := len(q.Call.Data)-q.Appended, companyOf(q)
 	call := contracts.Call{To: q.Call.To, Gas: uint64(q.ViewGas), Data: q.Call.Data[:own], Tail: q.Call.Data[own:]}
 	if q.Simulates() {
-		return []glance{{contracts.View{Call: call, Rehearsal: &q.Call.Value}, index, 0, q}}
+		return []glance{{contracts.View{Call: call, Rehearsal: &q.Call.Value}, index, 0, q, company}}
 	}
 	for skipped := 0; skipped < chain.WindowWords; skipped += contracts.MaxWords {
 		if words := bits.Len64(q.Words >> skipped & (1<<contracts.MaxWords - 1)); words > 0 {
-			glances = append(glances, glance{contracts.View{Call: call, FirstWord: q.FirstWord + uint32(skipped), Words: words}, index, skipped, q})
+			glances = append(glances, glance{contracts.View{Call: call, FirstWord: q.FirstWord + uint32(skipped), Words: words}, index, skipped, q, company})
 		}
 	}
 	return glances
 }
 
-// lensCall is some glances that are read together.
-type lensCall []glance
+// visit is the glances of one reading.
+type visit []glance
 
-// byCompany divides glances into those that may share calls.
-func byCompany(glances []glance) (groups [][]glance) {
-	places := map[company]int{}
-	for _, g := range glances {
-		of := companyOf(g.asked)
-		if _, known := places[of]; !known {
-			places[of], groups = len(groups), append(groups, nil)
-		}
-		groups[places[of]] = append(groups[places[of]], g)
+// lensCall is some visits that are made together.
+type lensCall []visit
+
+// byStand divides glances into those that may share calls. The glances of a company follow each other.
+func byStand(glances []glance) (groups [][]glance) {
+	for _, group := range grouped(glances, func(g *glance) stand { return g.company.stand }) {
+		groups = append(groups, slices.Concat(grouped(group, func(g *glance) company { return g.company })...))
 	}
 	return groups
 }
 
-// inLensCalls divides the glances of one company into calls of at most so many.
+func grouped[K comparable](glances []glance, key func(*glance) K) (groups [][]glance) {
+	places := map[K]int{}
+	for i := range glances {
+		of := key(&glances[i])
+		if _, known := places[of]; !known {
+			places[of], groups = len(groups), append(groups, nil)
+		}
+		groups[places[of]] = append(groups[places[of]], glances[i])
+	}
+	return groups
+}
+
+// inLensCalls divides the glances of one stand into calls of at most so many.
 func inLensCalls(glances []glance, most int) (calls []lensCall) {
 	for len(glances) > 0 {
-		count, size, tails := 0, 0, map[string]bool{}
-		for ; count < min(len(glances), most) && size < maxLensData; count++ {
-			g := &glances[count]
-			size += viewOverhead + len(g.Data)
-			if !tails[string(g.Tail)] {
-				tails[string(g.Tail)], size = true, size+len(g.Tail)
+		var call lensCall
+		var tails map[string]bool
+		count, began, size, updates := 0, 0, 0, 0
+		add := func(data, tail []byte) {
+			if size += viewOverhead + len(data); !tails[string(tail)] {
+				tails[string(tail)], size = true, size+len(tail)
 			}
 		}
-		calls, glances = append(calls, glances[:count]), glances[count:]
+		for ; count < min(len(glances), most) && size < maxLensData; count++ {
+			g := &glances[count]
+			begins := count == 0 || g.company != glances[count-1].company
+			if begins {
+				updates += len(g.asked.Supplies)
+			}
+			if count > 0 && count+updates >= contracts.MaxViews {
+				break
+			}
+			if begins {
+				call, began, tails = append(call, nil), count, map[string]bool{}
+				for _, supply := range g.asked.Supplies {
+					add(supply.Update.Call.Data, supply.Data)
+				}
+			}
+			add(g.Data, g.Tail)
+			call[len(call)-1] = glances[began : count+1]
+		}
+		calls, glances = append(calls, call), glances[count:]
 	}
 	return calls
 }
 
 // further returns the calls for the glances that this one did not reach. As many are likely to fit again.
-func (l lensCall) further(unreached []glance) []lensCall {
-	return inLensCalls(unreached, len(l)-len(unreached))
+// If a tour has reached none, each visit is made by itself. It then has all of a call's gas, and fails if that is too little.
+func (l lensCall) further(unreached []glance) (calls []lensCall) {
+	reached := -len(unreached)
+	for _, v := range l {
+		reached += len(v)
+	}
+	if reached > 0 {
+		return inLensCalls(unreached, reached)
+	}
+	return slices.Collect(slices.Chunk(l, 1))
 }
 
-func (l lensCall) reading() *contracts.Reading {
-	reading := &contracts.Reading{Views: make([]contracts.View, len(l))}
-	for i := range l {
-		reading.Views[i] = l[i].View
+func (v visit) reading() *contracts.Reading {
+	reading := &contracts.Reading{Views: make([]contracts.View, len(v))}
+	for i := range v {
+		reading.Views[i] = v[i].View
 	}
-	reading.Updates, _ = updatesOf(l[0].asked)
+	reading.Updates, _ = updatesOf(v[0].asked)
 	return reading
 }
 
+func (l lensCall) tour() (tour contracts.Tour) {
+	for _, v := range l {
+		tour = append(tour, v.reading())
+	}
+	return tour
+}
+
 func (l lensCall) query() *chain.Query {
-	data, _ := l.reading().Encode() // An order's limits are within the lens's. Bad data would only leave its views unread.
-	return &chain.Query{Kind: chain.Call, From: l[0].asked.From, Call: order.Call{To: cmp.Or(l[0].asked.Guard, l[0].asked.From, contracts.LensAddress), Data: data}, Words: 1, Code: lensCode}
+	data, _ := l.tour().Encode() // An order's limits are within the lens's. Bad data would only leave its views unread.
+	at := l[0][0].company
+	return &chain.Query{Kind: chain.Call, From: at.from, Call: order.Call{To: cmp.Or(at.guard, at.from, contracts.LensAddress), Data: data}, Words: 1, Code: lensCode}
 }
 
 // enter turns the answer to the call into those of its views, and returns the glances that were not reached.
 func (l lensCall) enter(whole *chain.Answer, answers []chain.Answer) (unreached []glance) {
 	fail := func(a chain.Answer) []glance {
-		for i := range l {
-			answers[l[i].query] = a
+		for _, v := range l {
+			v.fail(a, answers)
 		}
 		return nil
 	}
@@ -143,33 +191,51 @@ func (l lensCall) enter(whole *chain.Answer, answers []chain.Answer) (unreached 
 		return fail(chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint cannot run the lens: " + whole.Detail})
 	case chain.Answered:
 	}
-	sight, err := l.reading().Decode(whole.Data)
+	sights, err := l.tour().Decode(whole.Data)
 	if err != nil {
 		return fail(chain.Answer{Detail: err.Error()})
 	}
-	_, supplies := updatesOf(l[0].asked)
+	for i, v := range l {
+		if len(l) > 1 && (i >= len(sights) || sights[i].Views[0].Outcome == contracts.NotReached) { // Others may have had its gas.
+			unreached = append(unreached, v...)
+		} else {
+			unreached = append(unreached, v.enter(sights[i], answers)...)
+		}
+	}
+	return unreached
+}
+
+func (v visit) fail(a chain.Answer, answers []chain.Answer) (unreached []glance) {
+	for i := range v {
+		answers[v[i].query] = a
+	}
+	return nil
+}
+
+func (v visit) enter(sight *contracts.Sight, answers []chain.Answer) (unreached []glance) {
+	_, supplies := updatesOf(v[0].asked)
 	for i, supply := range supplies {
 		switch record := &sight.Updates[i]; {
 		case record.Outcome == contracts.NotReached:
-			return fail(chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its source's update call"})
+			return v.fail(chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its source's update call"}, answers)
 		case record.Outcome != contracts.Succeeded:
-			return fail(chain.Answer{Status: chain.Reverted, UpdateFailed: true, Detail: chain.UpdateRefuses(supply.Feed, chain.WhyUpdateFailed(supply.Update, record))})
+			return v.fail(chain.Answer{Status: chain.Reverted, UpdateFailed: true, Detail: chain.UpdateRefuses(supply.Feed, chain.WhyUpdateFailed(supply.Update, record))}, answers)
 		}
 	}
-	return l.enterViews(sight.Views, answers)
+	return v.enterViews(sight.Views, answers)
 }
 
-// enterViews is enter for a reply that has been decoded.
-func (l lensCall) enterViews(results []contracts.Result, answers []chain.Answer) (unreached []glance) {
+// enterViews is enter once the updates have passed.
+func (v visit) enterViews(results []contracts.Result, answers []chain.Answer) (unreached []glance) {
 	if results[0].Outcome == contracts.NotReached {
-		answers[l[0].query] = chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its view_gas"}
-		return l[1:]
+		answers[v[0].query] = chain.Answer{Limit: chain.OutOfGas, Detail: "the RPC endpoint's cap on gas is too low for its view_gas"}
+		return v[1:]
 	}
-	for i := range l {
+	for i := range v {
 		if results[i].Outcome == contracts.NotReached {
-			return l[i:]
+			return v[i:]
 		}
-		l[i].enter(&results[i], &answers[l[i].query])
+		v[i].enter(&results[i], &answers[v[i].query])
 	}
 	return nil
 }
@@ -214,8 +280,8 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 	}
 	var failure error
 	var calls []lensCall
-	for _, group := range byCompany(glances) {
-		calls = append(calls, inLensCalls(group, contracts.MaxViews-len(group[0].asked.Supplies))...)
+	for _, group := range byStand(glances) {
+		calls = append(calls, inLensCalls(group, contracts.MaxViews)...)
 	}
 	for ; len(calls) > 0; others, canaries = nil, nil {
 		if call := calls[0]; len(others)+len(calls) == 1 && call.mayTestInside(e) {
@@ -250,17 +316,17 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 	return answers, failure
 }
 
-// batchEnd returns where the batch of queries that begins at a place ends. It holds at most so many calls, of which each company of views shares one, and so do a carrier's runs.
+// batchEnd returns where the batch of queries that begins at a place ends. It holds at most so many calls, of which the views of each stand share one, and so do a carrier's runs.
 func batchEnd(queries []chain.Query, from, most int) (end int) {
-	calls, views, companies := 0, 0, map[company]bool{}
+	calls, views, stands := 0, 0, map[stand]bool{}
 	for end = from; end < len(queries); end++ {
 		if q := &queries[end]; isView(q) {
-			companies[companyOf(q)] = true
+			stands[stand{q.From, q.Guard}] = true
 			views++
 		} else if !q.Joins {
 			calls++
 		}
-		if calls+len(companies) > most || views > contracts.MaxViews {
+		if calls+len(stands) > most || views > contracts.MaxViews {
 			break
 		}
 	}

@@ -35,19 +35,19 @@ func (e *remote) noteProof(passed bool) {
 // mayTestInside reports whether a call may hold its own canary. One with an update also needs the guard's funds, which that does not show.
 func (l lensCall) mayTestInside(e *remote) bool {
 	provedAt := e.provedAt.Load()
-	return provedAt != nil && time.Since(*provedAt) < proofLasts && len(l) < contracts.MaxViews && companyOf(l[0].asked) == company{}
+	return provedAt != nil && time.Since(*provedAt) < proofLasts && len(l[0]) < contracts.MaxViews && l[0][0].company == company{}
 }
 
 // queryTestedInside makes one call of the lens, and enters its answers. Unless settled, it has entered none, and the call is to be made
 // again beside overridesCanary. One that got no answer is not, since it may have been too much for the endpoint.
 func (c *Client) queryTestedInside(ctx context.Context, e *remote, at order.BlockRef, call lensCall, answers []chain.Answer) (unreached []glance, settled bool, err error) {
-	tested := slices.Concat(glancesOf(&chain.Query{Call: hashCanary.query(at).Call, Words: 1, ViewGas: canaryGas}, 0), call)
-	told, err := c.query(ctx, e, at, []*chain.Query{tested.query()}, nil)
+	tested := visit(slices.Concat(glancesOf(&chain.Query{Call: hashCanary.query(at).Call, Words: 1, ViewGas: canaryGas}, 0), call[0]))
+	told, err := c.query(ctx, e, at, []*chain.Query{lensCall{tested}.query()}, nil)
 	whole, digest := &told[0], sha256.Sum256(at.Hash[:])
 	if whole.Status == chain.Answered {
 		sight, malformed := tested.reading().Decode(whole.Data)
 		if malformed == nil && sight.Views[0].Outcome == contracts.Succeeded && bytes.Equal(sight.Views[0].Data, digest[:]) {
-			return call.enterViews(sight.Views[1:], answers), true, err
+			return call[0].enterViews(sight.Views[1:], answers), true, err
 		}
 	}
 	e.noteProof(false)

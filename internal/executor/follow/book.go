@@ -275,11 +275,8 @@ func (p *probes) setValue(one *probe, value *uint256.Int) {
 
 // chooseNear moves probes between the near ones and the sweep. One that is set aside, or that the sweep is reading at this block, moves afterwards.
 func (p *probes) chooseNear(at order.BlockRef) {
-	chosen, feeds := map[*probe]bool{}, p.nearPlacesForFeeds()
+	chosen := map[*probe]bool{}
 	choose := func(one *probe) {
-		if !feeds.admits(one) {
-			return
-		}
 		chosen[one] = true
 		overtaken := one.sweptAt != (order.BlockRef{}) && one.sweptAt != at
 		if one.in != nil || overtaken {

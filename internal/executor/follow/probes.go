@@ -48,10 +48,8 @@ type probes struct {
 	inLens, outOfLens aside
 	// unread means that some have come since the last read.
 	unread bool
-	// thriftyUntil is for how long the budget counts as short, and feedsRationedUntil as too short for many feeds.
-	thriftyUntil, feedsRationedUntil time.Duration
-	// paysForFewFeeds means that the last prompt read of such a ration had its budget, and that none of many feeds has had it since.
-	paysForFewFeeds bool
+	// thriftyUntil is for how long the budget counts as short.
+	thriftyUntil time.Duration
 	// viewGas is the chain's. See chain.Profile.
 	viewGas  uint32
 	rotation rotation
@@ -187,12 +185,11 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 		reads[g] = func(source Source) { copy(answers[g], source.Read(ctx, seen.At, asked)) }
 	}
 	source.Together(reads...)
-	lacked := false
 	for g, group := range groups {
 		for i, one := range group {
 			switch answer := &answers[g][i]; {
 			case p.noteBudget(one, answer):
-				one.trouble, p.prompt, lacked = notAnswered+answer.Detail, append(p.prompt, one), true
+				one.trouble, p.prompt = notAnswered+answer.Detail, append(p.prompt, one)
 				one.reportUnreadable(one.trouble, seen)
 			case unanswered(answer):
 				one.calm, one.answers = min(max(2*one.calm, leastCalm), mostCalm), 0
@@ -202,7 +199,6 @@ func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Obser
 			}
 		}
 	}
-	p.rationFeeds(lacked)
 }
 
 func (p *probes) takeNear(one *probe, answer *chain.Answer, seen *wire.Observation) {
@@ -227,16 +223,16 @@ func (one *probe) keep(answer *chain.Answer, at order.BlockRef, inTurn bool, now
 }
 
 // takeGroups divides the prompt probes into reads, and reports those that have been read at this block already.
-// Those for which there are too few reads share a last one, whatever their company. Direct calls hold up no call of the lens.
+// Those for which there are too few reads share a last one, whatever their company. Neither direct calls nor updates hold up the other views.
 func (p *probes) takeGroups(seen *wire.Observation) (groups [][]*probe) {
 	type sort struct {
-		company int
-		direct  bool
+		company         int
+		direct, updated bool
 	}
 	var rest, known []*probe
 	filling := map[sort]int{}
 	for _, one := range p.prompt {
-		of := sort{one.company, one.direct}
+		of := sort{one.company, one.direct, one.updated}
 		g, found := filling[of]
 		switch {
 		case one.lastAt == seen.At && !p.wantsSecond(one):

@@ -284,9 +284,7 @@ func (p *probes) startSweep(source Source, seen *wire.Observation) {
 // takeReads takes up to room probes out of a round, for their reads.
 func (p *probes) takeReads(r *round, room int, seen *wire.Observation) (byTurn turnLists) {
 	behind := r.behind(p.now)
-	take := func(most int, feeds *feedPlaces, next func() []*probe) {
-		var left []leftProbe
-		defer func() { p.sweep.putBack(left) }()
+	take := func(most int, next func() []*probe) {
 		for most > 0 {
 			some := next()
 			if len(some) == 0 || len(some) > room {
@@ -296,21 +294,16 @@ func (p *probes) takeReads(r *round, room int, seen *wire.Observation) (byTurn t
 			for _, one := range some {
 				hurried := one.hurried
 				one.leaveSweep()
-				switch turn, needed := p.nextRead(one, seen); {
-				case !needed:
-				case feeds.admits(one):
+				if turn, needed := p.nextRead(one, seen); needed {
 					one.sweptAt, one.sweptEarly, byTurn[turn] = seen.At, hurried, append(byTurn[turn], one)
-				default:
-					left = append(left, leftProbe{one, hurried})
 				}
 			}
 		}
 	}
 	due := func() []*probe { return r.nextDue(&byTurn, r == &p.sweep.inLens && !behind, p.now) }
-	dueFeeds, hurriedFeeds := p.placesForFeeds(r.parts), p.placesForFeeds(r.parts)
-	take((room+duePart-1)/duePart, dueFeeds, due)
-	take(p.sweep.roomForHaste(r), hurriedFeeds, r.nextHurried)
-	take(room, dueFeeds, due)
+	take((room+duePart-1)/duePart, due)
+	take(p.sweep.roomForHaste(r), r.nextHurried)
+	take(room, due)
 	if behind {
 		byTurn = byTurn.inFullParts(r.partSize)
 	}

@@ -13,16 +13,16 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
-// feedsRig has a quota of so many calls in each pass. A read takes one, and one more for each feed whose update it makes.
+// feedsRig has a quota of so many calls in each pass. A read takes one, and one more for each feedsInCall whose updates it makes.
 type feedsRig struct {
 	*bookRig
-	calls, left int
-	leftAt      time.Duration
+	calls, left, feedsInCall int
+	leftAt                   time.Duration
 }
 
 // newFeedsRig has a position on no feed, and then one on each of 200, on which so many guarded orders rest.
 func newFeedsRig(t *testing.T, calls, orders int) *feedsRig {
-	r := &feedsRig{bookRig: newBookRig(t, 1, 0), calls: calls}
+	r := &feedsRig{bookRig: newBookRig(t, 1, 0), calls: calls, feedsInCall: 64}
 	r.Follower = follow.New(chain.Profile{ViewGas: 100_000}, r, follow.PartSize)
 	r.rest(firstPrice/2, 1)
 	for i := range 200 {
@@ -38,10 +38,11 @@ func (r *feedsRig) Read(ctx context.Context, at order.BlockRef, queries []chain.
 	if r.leftAt != r.now {
 		r.left, r.leftAt = r.calls, r.now
 	}
-	cost := 1
+	feeds := 0
 	for _, q := range queries {
-		cost += len(q.Supplies)
+		feeds += len(q.Supplies)
 	}
+	cost := 1 + (feeds+r.feedsInCall-1)/r.feedsInCall
 	if cost > r.left {
 		return slices.Repeat([]chain.Answer{{Rationed: true}}, len(queries))
 	}
@@ -62,52 +63,42 @@ func (r *feedsRig) Together(reads ...func(follow.Source)) {
 }
 
 // Bug 997.
-func TestManyFeedsBehindAQuotaBlindNoTrigger(t *testing.T) {
+func TestFeedsThatAQuotaCannotPayForBlindNoOtherTrigger(t *testing.T) {
 	for _, orders := range []int{1, 8} {
 		r := newFeedsRig(t, 30, orders)
+		r.feedsInCall = 1
 		r.run(10 * time.Second)
 		bare := r.positions[0]
 		bare.loss = r.price - bare.level
 		r.allFireWithin(passTime)
-		r.drift(20)
-		r.allFireWithin(8 * time.Second)
 	}
 }
 
-func TestManyFeedsAreReadAtEachBlockOnceTheQuotaPaysForThem(t *testing.T) {
-	r := newFeedsRig(t, 30, 8)
-	r.run(time.Second)
-	r.calls = 1000
-	r.run(time.Minute)
-	r.drift(20)
-	r.allFireWithin(passTime)
+func TestStopsOnManyFeedsFireAtOnceBehindATinyQuota(t *testing.T) {
+	for _, orders := range []int{1, 8} {
+		r := newFeedsRig(t, 5, orders)
+		r.feedsInCall = 200
+		r.run(10 * time.Second)
+		r.drift(20)
+		r.allFireWithin(passTime)
+	}
 }
 
-func TestABriefLackOfQuotaRationsFeedsBriefly(t *testing.T) {
-	r := newFeedsRig(t, 1000, 8)
-	r.run(10 * time.Second)
-	r.calls = 0
-	r.run(2 * time.Second)
-	r.calls = 1000
-	r.run(5 * time.Second)
-	r.drift(20)
-	r.allFireWithin(passTime)
+func TestAThrottleThatHasEndedDelaysNoFeed(t *testing.T) {
+	for calls := range 6 {
+		r := newFeedsRig(t, calls, 8)
+		r.run(6 * time.Second)
+		r.calls = 1000
+		r.drift(20)
+		r.allFireWithin(passTime)
+	}
 }
 
-func TestOpenBug997StopsOnManyFeedsFireBehindATinyQuota(t *testing.T) {
+func TestOpenBug997StopsOnManyFeedsWithTheLargestPricesFireBehindATinyQuota(t *testing.T) {
 	knownbug.Expect(t, 997, "have not fired")
 	r := newFeedsRig(t, 5, 1)
+	r.feedsInCall = 6
 	r.run(10 * time.Second)
 	r.drift(20)
 	r.allFireWithin(40 * time.Second)
-}
-
-func TestOpenBug997AThrottleThatHasEndedRationsNoFeeds(t *testing.T) {
-	knownbug.Expect(t, 997, "have not fired")
-	r := newFeedsRig(t, 30, 8)
-	r.run(6 * time.Second)
-	r.calls = 1000
-	r.run(5 * time.Second)
-	r.drift(20)
-	r.allFireWithin(passTime)
 }
