@@ -151,16 +151,19 @@ func (e *executor) beat() {
 		case <-e.life.Done():
 			return
 		}
-		var chains, heads []uint64
+		var chains, heads, short []uint64
 		var uses []wire.Use
 		for _, id := range ids {
 			uses = append(uses, e.chains[id].Uses()...)
 			if _, current := e.chains[id].Current(); current && !e.chains[id].CutOff() {
 				chains, heads = append(chains, id), append(heads, e.chains[id].Attested())
+				if !e.chains[id].ReachesQuorum() {
+					short = append(short, id)
+				}
 			}
 		}
 		for _, shard := range e.store.Shards {
-			shard.Beat(wire.Heartbeat{Chains: chains, Heads: heads, Uses: uses, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil})
+			shard.Beat(wire.Heartbeat{Chains: chains, Heads: heads, Short: short, Uses: uses, CanSign: e.signers.reach(shard.Number), Leaving: e.leaving.Load() || e.node.Misplaced() != nil})
 		}
 	}
 }

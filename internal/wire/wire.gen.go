@@ -4165,8 +4165,8 @@ func (z Health) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Chains)))
 	for za0001 := range z.Chains {
 		o = msgp.AppendUint64(o, z.Chains[za0001])
@@ -4185,6 +4185,10 @@ func (z *Heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Uses", za0003)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Short)))
+	for za0004 := range z.Short {
+		o = msgp.AppendUint64(o, z.Short[za0004])
 	}
 	return
 }
@@ -4297,6 +4301,31 @@ func (z *Heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Short")
+			return
+		}
+		if zb0005 > z120873c7limitArrays {
+			err = msgp.ErrLimitExceeded
+			return
+		}
+		if cap(z.Short) >= int(zb0005) {
+			z.Short = (z.Short)[:zb0005]
+		} else {
+			z.Short = make([]uint64, zb0005)
+		}
+		for za0004 := range z.Short {
+			z.Short[za0004], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Short", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -4315,6 +4344,7 @@ func (z *Heartbeat) Msgsize() (s int) {
 	for za0003 := range z.Uses {
 		s += z.Uses[za0003].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.Short) * (msgp.Uint64Size))
 	return
 }
 

@@ -129,6 +129,8 @@ type Heartbeat struct {
 	Deaf bool
 	// Uses has one for each RPC endpoint of each chain. A leader of version 5 ignores them.
 	Uses []Use
+	// Short are those of its Chains of which it reaches too few endpoints for a quorum. Version 8 neither sends nor reads them.
+	Short []uint64
 }
 
 // HeartbeatsPerLease is how many a node sends in the time of a lease.

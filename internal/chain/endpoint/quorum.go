@@ -20,6 +20,11 @@ func (s *Set) Witness(e *Endpoint) chain.Witness {
 // there is none, so the leader moves the chain's work to an executor that has one, if any does.
 func (s *Set) Attested() uint64 { return s.attested }
 
+// ReachesQuorum reports whether enough endpoints answer this process. It tells of a lost link long before Attested does.
+func (s *Set) ReachesQuorum() bool {
+	return len(s.all.those((*Endpoint).Reachable)) >= s.quorum()
+}
+
 // shortage returns a subject on which some endpoint serves, but too few for a quorum.
 func (s *Set) shortage(now time.Time) (_ Subject, short bool) {
 	for subject := range subjects {

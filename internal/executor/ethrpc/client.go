@@ -116,6 +116,12 @@ func (c *Client) Attested() (number uint64) {
 	return number
 }
 
+// ReachesQuorum reports whether enough endpoints answer this process for min_endpoints.
+func (c *Client) ReachesQuorum() (reaches bool) {
+	c.locked(func(time.Time) { reaches = c.set.ReachesQuorum() })
+	return reaches
+}
+
 // announce calls onHead. A head can expire with no event, so it also wakes by the clock.
 func (c *Client) announce(ctx context.Context) {
 	const reviewPeriod = 500 * time.Millisecond

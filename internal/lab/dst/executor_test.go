@@ -103,6 +103,9 @@ func (e *executor) beat() {
 		beat.Uses = append(beat.Uses, client.uses()...)
 		if _, current := client.Head(); current {
 			beat.Chains, beat.Heads = append(beat.Chains, client.chain.ID), append(beat.Heads, client.set.Attested())
+			if !client.set.ReachesQuorum() {
+				beat.Short = append(beat.Short, client.chain.ID)
+			}
 		}
 	}
 	e.store.send(&wire.Message{Heartbeat: beat})

@@ -23,25 +23,6 @@ func TestOpenBug898AChangeOfDelegationFailsNoOrder(t *testing.T) {
 	})
 }
 
-func TestOpenBug994AFollowerThatLosesOneOfTwoEndpointsIsSoonReplaced(t *testing.T) {
-	knownbug.Expect(t, 994, `the stop is not signed within 5 s`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		c.addNode()
-		w.restartExecutors()
-		stop := w.newOrder(c, 0)
-		stop.Trigger = priceIs(order.Lt, 0)
-		w.submit(stop)
-		w.run(10 * time.Second)
-		for _, r := range c.clients {
-			if r.host == w.follower(c) {
-				r.lost = c.nodes[0]
-			}
-		}
-		c.price = -1
-		require(w.until(5*time.Second, func() bool { return w.order(stop).HasSlot() }), "the stop is not signed within 5 s")
-	})
-}
-
 func TestOpenBug995ASkippedStopGoesOnWhileTheTimeIsDisputed(t *testing.T) {
 	knownbug.Expect(t, 995, `it still rests`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {

@@ -36,9 +36,11 @@ type following struct {
 	// vouching means that the witnesses' word for that restart has been proposed.
 	vouching bool
 	advance  advance
-	symptoms symptoms
-	covers   covers
-	looks    looks
+	// outdoneSince is since when the follower has lacked a quorum of endpoints that another executor has, or zero.
+	outdoneSince time.Duration
+	symptoms     symptoms
+	covers       covers
+	looks        looks
 	// seekingSince is zero unless the follower is going back for the start of a reorg.
 	seekingSince time.Duration
 	// omitted are the lanes that the follower was last told to leave out of its blocks.
@@ -65,6 +67,7 @@ func (l *Leader) reviewFollowing() {
 	for _, c := range l.chains {
 		l.reviewRestart(c)
 		l.reviewAdvance(c)
+		l.reviewQuorum(c)
 		l.askForLook(c)
 		l.reviewSight(&c.lease, len(c.unreadable)+len(c.sifting.feeds.failed) > 0, func() []order.Feed { return l.unreadFeeds(c) })
 		l.schedule.ReviewNamed(c.queue, l.now)
