@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/contracts"
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -36,7 +37,7 @@ func WhyUpdateFailed(update *order.Update, record *contracts.Result) string {
 	return cmp.Or(RevertReason(record.Data), "execution reverted")
 }
 
-// Feeds returns each feed that some queries need, once. A call in a Series must have a Fetch beside it.
+// Feeds returns each feed whose bytes some queries lack, once. A call in a Series must have a Fetch beside it.
 func Feeds(queries []Query) (feeds []order.Feed) {
 	var listed map[order.Feed]bool
 	for i := range queries {
@@ -57,10 +58,16 @@ func (q *Query) feeds(yield func(order.Feed) bool) {
 		return
 	}
 	for i := range q.Supplies {
-		if !yield(q.Supplies[i].Feed) {
+		if q.Supplies[i].Data == nil && !yield(q.Supplies[i].Feed) {
 			return
 		}
 	}
+}
+
+// EmptyView returns a view that needs no contract, for a query that only tests the updates before it.
+func EmptyView() Query {
+	identity := common.BytesToAddress([]byte{4})
+	return Query{Kind: Call, Call: order.Call{To: identity}, Words: 1, ViewGas: order.MinViewGas}
 }
 
 // Behind has the query follow the updates of some feeds.
@@ -116,7 +123,9 @@ func (q *Query) completed(fetched map[order.Feed]Fetched) Query {
 	}
 	whole.Supplies = slices.Clone(q.Supplies)
 	for i := range whole.Supplies {
-		whole.Supplies[i].Data = fetched[q.Supplies[i].Feed].Data
+		if supply := &whole.Supplies[i]; supply.Data == nil {
+			supply.Data = fetched[supply.Feed].Data
+		}
 	}
 	if q.Series != nil {
 		whole.Series = new(*q.Series)

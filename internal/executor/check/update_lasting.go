@@ -2,6 +2,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
 
@@ -38,17 +39,50 @@ func (t *LastingTest) Amend(result Result, answers []chain.Answer) Result {
 	if t == nil || !result.Passed {
 		return result
 	}
-	run := &answers[t.at]
-	if run.Status == chain.Answered && run.Earlier != nil { // That is the block which two endpoints have.
-		run = &run.Earlier.Answer
-	}
-	switch {
+	switch run := onSharedBlock(&answers[t.at]); {
 	case run.Status == chain.Reverted:
 		return Unfed(chain.UpdateRefuses(t.feed, fmt.Sprintf("it would fail in the next block, %d s after the newest", t.ahead)))
 	case run.Status != chain.Answered:
 		return unknown("the update call of source %q could not be run at the next block's time: %s", t.feed.Source, run.Detail)
 	case run.Short && !result.Alone:
 		return unknown("only one RPC endpoint has run the update call of source %q at the next block's time, which needs %s", t.feed.Source, chain.TimeOverride)
+	}
+	return result
+}
+
+// onSharedBlock returns the answer to a run that has not failed, on the block which two endpoints have.
+func onSharedBlock(run *chain.Answer) *chain.Answer {
+	if run.Status == chain.Answered && run.Earlier != nil {
+		return &run.Earlier.Answer
+	}
+	return run
+}
+
+// CarriedTest is a LastingTest for a guarded order. The lens makes its updates, from where the guard stands.
+type CarriedTest struct {
+	at    int
+	ahead uint64
+}
+
+// TestCarried is TestLasting for all the updates that a carrier makes for an order.
+func (p *Plan) TestCarried(terms *Carriage, signer common.Address, spec *order.Spec, timestamp uint64) *CarriedTest {
+	supplies := slices.DeleteFunc(terms.Manifest.SuppliesOf(spec), func(s order.Supply) bool { return s.Update == nil })
+	if len(supplies) == 0 || timestamp <= terms.Head.Time+1 {
+		return nil
+	}
+	run := chain.EmptyView()
+	run.From, run.Guard, run.Supplies, run.Time = signer, terms.Manifest.Guard, supplies, timestamp
+	return &CarriedTest{p.share(sharedRead{update: true, behind: order.NameOfFeeds(slices.Collect(spec.Feeds()))}, run), timestamp - terms.Head.Time}
+}
+
+// Amend lets a check's pass stand unless a quorum has seen an update fail. The order needs no proof of the opposite,
+// since a price that is too old only has the guard skip it. t may be nil.
+func (t *CarriedTest) Amend(result Result, answers []chain.Answer) Result {
+	if t == nil || !result.Passed {
+		return result
+	}
+	if run := onSharedBlock(&answers[t.at]); run.UpdateFailed && !run.Short {
+		return Unfed(fmt.Sprintf("in the next block, %d s after the newest, %s", t.ahead, run.Detail))
 	}
 	return result
 }

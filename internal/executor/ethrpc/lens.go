@@ -17,7 +17,7 @@ import (
 // Views share calls of the lens, which are direct calls whose code comes from a state override. Each view gets its whole allowance
 // or is not reached, and those that a node's cap on gas leaves unreached go in further calls. The views that are to see
 // what some updates store are one reading with those, and a call makes a tour of such readings.
-// A view with a sender is a rehearsal of an order's call. The lens then stands at that sender, or at the guard.
+// A view with a sender and no words is a rehearsal of an order's call. The lens stands at the guard, or else at any sender.
 
 const (
 	// maxLensData keeps the charge for a call's data well under any node's cap on gas.
@@ -31,7 +31,12 @@ var lensCode = contracts.LensCode()
 func isView(q *chain.Query) bool { return q.ViewGas != 0 }
 
 // stand is equal for the views that may share a call of the lens.
-type stand struct{ from, guard common.Address }
+type stand struct {
+	from, guard common.Address
+	time        uint64
+}
+
+func standOf(q *chain.Query) stand { return stand{q.From, q.Guard, q.Time} }
 
 // company is equal for those that may share a reading. It is zero for the views that follow no update.
 type company struct {
@@ -41,7 +46,7 @@ type company struct {
 }
 
 func companyOf(q *chain.Query) company {
-	of := company{stand: stand{q.From, q.Guard}}
+	of := company{stand: standOf(q)}
 	for i := range q.Supplies {
 		of.updates += order.NameOfFeeds([]order.Feed{q.Supplies[i].Feed})
 	}
@@ -70,7 +75,7 @@ type glance struct {
 func glancesOf(q *chain.Query, index int) (glances []glance) {
 	own, company := len(q.Call.Data)-q.Appended, companyOf(q)
 	call := contracts.Call{To: q.Call.To, Gas: uint64(q.ViewGas), Data: q.Call.Data[:own], Tail: q.Call.Data[own:]}
-	if q.Simulates() {
+	if q.Simulates() && q.Words == 0 {
 		return []glance{{contracts.View{Call: call, Rehearsal: &q.Call.Value}, index, 0, q, company}}
 	}
 	for skipped := 0; skipped < chain.WindowWords; skipped += contracts.MaxWords {
@@ -173,7 +178,7 @@ func (l lensCall) tour() (tour contracts.Tour) {
 func (l lensCall) query() *chain.Query {
 	data, _ := l.tour().Encode() // An order's limits are within the lens's. Bad data would only leave its views unread.
 	at := l[0][0].company
-	return &chain.Query{Kind: chain.Call, From: at.from, Call: order.Call{To: cmp.Or(at.guard, at.from, contracts.LensAddress), Data: data}, Words: 1, Code: lensCode}
+	return &chain.Query{Kind: chain.Call, From: at.from, Call: order.Call{To: cmp.Or(at.guard, at.from, contracts.LensAddress), Data: data}, Words: 1, Code: lensCode, Time: at.time}
 }
 
 // enter turns the answer to the call into those of its views, and returns the glances that were not reached.
@@ -321,7 +326,7 @@ func batchEnd(queries []chain.Query, from, most int) (end int) {
 	calls, views, stands := 0, 0, map[stand]bool{}
 	for end = from; end < len(queries); end++ {
 		if q := &queries[end]; isView(q) {
-			stands[stand{q.From, q.Guard}] = true
+			stands[standOf(q)] = true
 			views++
 		} else if !q.Joins {
 			calls++

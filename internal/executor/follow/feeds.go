@@ -11,9 +11,6 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
-// identity is a precompile, and so a view that needs no contract.
-var identity = common.BytesToAddress([]byte{4})
-
 // testFeeds fetches each feed, and has a quorum run its update call from an address, as a plain order's check does.
 // An oracle may take updates only from the guard, so one that fails is tried from there too.
 func (s *sifter) testFeeds(ctx context.Context, rules *policy.Rules, feeds []order.Feed, from common.Address) []wire.FeedTest {
@@ -34,7 +31,7 @@ func (s *sifter) testFeeds(ctx context.Context, rules *policy.Rules, feeds []ord
 			tests[i].Failure = answer.Detail
 		case answer.Status == chain.Reverted && from != common.Address{}:
 			tests[i] = wire.FeedTest{Failure: chain.UpdateRefuses(feeds[i], answer.Detail), Refused: true}
-			view := chain.Query{Kind: chain.Call, Call: order.Call{To: identity}, Words: 1, ViewGas: order.MinViewGas}
+			view := chain.EmptyView()
 			if view.Behind(feeds[i]); rules.HasGuard() {
 				refused, behind = append(refused, i), append(behind, view)
 			}
