@@ -17,7 +17,7 @@ import (
 
 const (
 	maxDefinitions = 64
-	// maxSubjects bounds those of all a shard's watches. From tightSubjects on, closed ones are not kept.
+	// maxSubjects bounds those of all a shard's watches. Before version 9, closed ones are not kept from tightSubjects on.
 	maxSubjects, tightSubjects = 500_000, 400_000
 	// removedPerApply bounds a command's time while a watch is removed.
 	removedPerApply = 2048
@@ -60,6 +60,8 @@ type Watch struct {
 	Counts [order.SubjectStates]int
 	// unkept has those in each of the unkeptStates.
 	unkept [order.SubjectStates]btree.Set[order.Subject]
+	// idle has those that are closed and have no run, by their idleKey.
+	idle btree.Set[string]
 }
 
 // unkeptStates are those of subjects that are owed an order, or may be, and for which none is on its way.
@@ -125,6 +127,9 @@ func (ws *watches) index(w *Watch, s order.Subject, record *subject.Record) {
 		w.Counts[old.State]--
 		ws.subjects--
 		w.unkept[old.State].Delete(s)
+		if isIdle(old) {
+			w.idle.Delete(idleKey(s, old))
+		}
 	}
 	if record == nil {
 		w.subjects.Delete(s)
@@ -135,6 +140,8 @@ func (ws *watches) index(w *Watch, s order.Subject, record *subject.Record) {
 	ws.subjects++
 	if slices.Contains(unkeptStates, record.State) {
 		w.unkept[record.State].Insert(s)
+	} else if isIdle(record) {
+		w.idle.Insert(idleKey(s, record))
 	}
 }
 
@@ -146,40 +153,6 @@ func (l *Ledger) putSubject(w *Watch, s order.Subject, record *subject.Record) {
 		numbers = []uint64{uint64(r.State), r.Since.Number, r.Runs, uint64(len(r.Open)), uint64(r.Failures), uint64(r.Reverts), uint64(r.Until)}
 	}
 	l.noteWatchRow(subjectRow(w.Watch.Name, s), numbers...)
-}
-
-// makeRoom drops a subject that has no run, so that a full shard can take a watch's new one, and reports whether it has.
-// Anyone can make subjects, so a larger watch gives way to a smaller, and a subject that cannot run to one that is armed.
-func (l *Ledger) makeRoom(w *Watch, fresh *subject.Record) bool {
-	if l.version < subject.KeepsRunsFrom || fresh.State == order.Closed {
-		return false
-	}
-	bySize := l.Watches()
-	slices.SortStableFunc(bySize, func(a, b *Watch) int { return b.Subjects() - a.Subjects() })
-	for _, other := range bySize {
-		for _, state := range unkeptStates {
-			givesWay := other.Subjects() > w.Subjects()+1 || fresh.State == order.Armed && state != order.Crowded
-			if s := other.firstRunless(state); givesWay && s != "" {
-				l.putSubject(other, s, nil)
-				other.Dropped++
-				l.putWatch(other)
-				return true
-			}
-		}
-	}
-	return false
-}
-
-// firstRunless returns one of the first subjects in a state that has no open run, or "".
-func (w *Watch) firstRunless(state order.SubjectState) order.Subject {
-	s := w.NextIn(state, "")
-	for passed := 0; s != "" && len(w.Subject(s).Open) > 0; passed++ {
-		if passed == passedForRoom {
-			return ""
-		}
-		s = w.NextIn(state, s)
-	}
-	return s
 }
 
 // putWatch follows every change of a watch's record.

@@ -164,10 +164,11 @@ func (l *Ledger) IsAnswerFor(w *order.Watch, a *wire.Answer) bool {
 
 // Plan returns what an answer at a block calls for.
 func (l *Ledger) Plan(w *Watch, at order.BlockRef, a *wire.Answer, now order.Time) subject.Plan {
+	world := l.World(w.Watch.ChainID)
 	return subject.Decide(w.Subject(a.Subject), subject.Occasion{
 		Answer: *a, Generation: w.Generation, At: at, Now: now,
-		AtLimit: l.LiveRuns(w.Watch.Name) >= w.Watch.MaxRuns, Tight: l.watches.subjects >= tightSubjects,
-	}, l.World(w.Watch.ChainID))
+		AtLimit: l.LiveRuns(w.Watch.Name) >= w.Watch.MaxRuns, Tight: l.watches.subjects >= tightSubjects && world.LedgerVersion() < subject.KeepsRunsFrom,
+	}, world)
 }
 
 // Suppose returns what an answer would make of its subject under a definition, and whether that would then trade again, though it is done.
@@ -232,8 +233,7 @@ func (l *Ledger) takeAnswer(w *Watch, at order.BlockRef, a *wire.Answer) {
 	case !plan.Changes(was):
 		return
 	case was == nil && l.watches.subjects >= maxSubjects && !l.makeRoom(w, plan.Record):
-		w.Dropped++
-		l.putWatch(w)
+		l.countDropped(w, plan.Record)
 		return
 	}
 	for _, o := range plan.Cancel {

@@ -46,7 +46,7 @@ type Occasion struct {
 	Generation uint64
 	At         order.BlockRef
 	Now        order.Time
-	// AtLimit means that the watch has as many live runs as it may, and Tight that the table of subjects is nearly full.
+	// AtLimit means that the watch has as many live runs as it may, and Tight that a table of subjects of version 8 is nearly full.
 	AtLimit, Tight bool
 }
 
