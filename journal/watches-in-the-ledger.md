@@ -91,7 +91,7 @@ The first build also resolved each subject when its trade was mined, when that w
 - **A change of every shard at once.** Each has its own copy. A change that reached only some is answered as unknown, and the watch shows which shard differs.
 - **A run that traded only in a lost history** has no order until someone reads its key, and no event before then. Its version is shown as traded.
 - **A restore brings back the backup's definitions,** also of a watch that was removed since. The recovery leaves the chain paused, and an operator must look.
-- **A subject that opens again without a log,** after a day closed, is not found. From 400,000 subjects a shard keeps no closed ones, so a reorged closing may be missed too. At 500,000 it drops new ones, with a warning, and `watch change` reads the logs again.
+- **A subject that opens again without a log,** after a day closed, is not found. A shard of 500,000 subjects [forgets closed ones sooner](bug-1130-a-large-watch-loses-others-subjects.md), and then drops others, with a warning, and `watch change` reads the logs again.
 - **The preview of a change** resolves 250 traded and 250 closed subjects in each shard, and counts the rest. It knows nothing of forgotten ones.
 
 `wire.Watch`, and the ledger's `watch`, are older names for a trigger call. They are no part of this.
