@@ -41,7 +41,7 @@ func (l lensCall) mayTestInside(e *remote) bool {
 // queryTestedInside makes one call of the lens, and enters its answers. Unless settled, it has entered none, and the call is to be made
 // again beside overridesCanary. One that got no answer is not, since it may have been too much for the endpoint.
 func (c *Client) queryTestedInside(ctx context.Context, e *remote, at order.BlockRef, call lensCall, answers []chain.Answer) (unreached []glance, settled bool, err error) {
-	tested := visit(slices.Concat(glancesOf(&chain.Query{Call: hashCanary.query(at).Call, Words: 1, ViewGas: canaryGas}, 0), call[0]))
+	tested := slices.Concat(glancesOf(&chain.Query{Call: hashCanary.query(at).Call, Words: 1, ViewGas: canaryGas}, 0), call[0])
 	told, err := c.query(ctx, e, at, []*chain.Query{lensCall{tested}.query()}, nil)
 	whole, digest := &told[0], sha256.Sum256(at.Hash[:])
 	if whole.Status == chain.Answered {
