@@ -101,6 +101,9 @@ func TestALostSecretLetsNoKeyRunAgain(t *testing.T) {
 	c.resume("")
 	// The lost history began with a restart's fence. Without their secret, those no-ops could be anybody's.
 	halted := must.Get(c.api.Lanes(c.ctx()))[0]
+	if halted.Health != "halted" {
+		t.Errorf("beside no-ops that it cannot tell for its own, the lane is %s", halted.Health)
+	}
 	must.Get(c.api.SetLane(c.ctx(), simulatedID, halted.Signer, client.Settings{Mode: client.Active, Version: halted.Version}))
 	if c.confirm(lost, c.trade("after")); c.order(lost.Key).TxHash != hash || c.fills() != fills+1 {
 		t.Errorf("%d trades followed the rollback", c.fills()-fills)

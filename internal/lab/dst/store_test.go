@@ -331,7 +331,7 @@ func (s *store) Lead(term uint64) {
 	w.counts["terms"]++
 	cfg := dispatch.Config{Name: s.Name, Cold: s.warmFrom == 0, Witnesses: s.witnesses, Shard: w.shard, Shards: len(w.shards), Lanes: w.lanes, Tuning: w.tuning, Chains: map[uint64]chain.Profile{}}
 	// Simulated work takes no time, so a quarter of the seeds have spells in which the leader is short of it.
-	cfg.Strained = func() bool { return w.seed%4 == 3 && w.now%(6*time.Second) >= 2*time.Second }
+	cfg.Strained = func() bool { return w.strained || w.seed%4 == 3 && w.now%(6*time.Second) >= 2*time.Second }
 	for _, c := range w.chains {
 		cfg.Chains[c.ID] = c.Profile
 		if c.Window >= 5000 { // As the simulator's preset has.

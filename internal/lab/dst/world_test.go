@@ -99,6 +99,8 @@ type world struct {
 	deadKey common.Address
 	// enforces makes clients declare conditions that the venue enforces.
 	enforces bool
+	// strained means that every leader is always short of time.
+	strained bool
 	// foundedAt, unless zero, is the ledger's version.
 	foundedAt uint8
 	// newKey, unless zero, is a key whose lanes do not start, as if it were yet to be added.
