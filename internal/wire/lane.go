@@ -186,7 +186,7 @@ type Item struct {
 	Came order.Time
 	// LeftGuard is the order's.
 	LeftGuard bool
-	// Measures asks a cross-check only for its verdict's LeastGas, or whether its trigger is false.
+	// Measures asks a cross-check for a verdict even if it passes, and then for its LeastGas.
 	Measures bool
 	// Reached is unused from version 8, and keeps its place.
 	Reached uint64

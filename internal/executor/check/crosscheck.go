@@ -46,6 +46,9 @@ func (p *Plan) CrossCheck(spec *order.Spec, signer common.Address, others []comm
 	return h
 }
 
+// Check returns its check from the signer.
+func (h *CrossCheck) Check() *Check { return &h.check }
+
 // Result reads the cross-check's part of the plan's answers. A failure is Confirmed or Refuted.
 func (h *CrossCheck) Result(answers []chain.Answer) Result {
 	result := h.check.Result(answers)

@@ -52,6 +52,8 @@ type crossCheckCase struct {
 	// failedAt is the block of the failed check. No older one may confirm it.
 	failedAt   uint64
 	crossCheck check.CrossCheck
+	// ample, unless nil, is the run with all the gas of an order that is being measured.
+	ample *check.Pair
 	// For a slot, nonce is the index of the signer's nonce, and ownBytes what planOwnBytes returned.
 	nonce, ownBytes int
 }
@@ -94,7 +96,7 @@ func (l *Lane) stepCrossChecks(h *crossChecks) {
 		case c.item.OtherSender != common.Address{}:
 			otherSenders = []common.Address{c.item.OtherSender}
 		}
-		c.crossCheck = plan.CrossCheck(c.item.Spec, signer, otherSenders)
+		c.crossCheck, c.ample = plan.CrossCheck(c.item.Spec, signer, otherSenders), l.planAmple(&plan, &c.item)
 		h.open = append(h.open, c)
 	}
 	h.supplies = fetching{}
@@ -151,8 +153,8 @@ func (l *Lane) heard(h *crossChecks, answers []chain.Answer) {
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 		case c.item.Measures && result.Passed:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
-			findings[len(findings)-1].LeastGas = l.leastGas(&c.item, &result, &h.head, l.view.MarkGas)
-		case result.Failure.Reason == order.Undecided, c.item.Measures && !result.TriggerFalse:
+			findings[len(findings)-1].LeastGas = l.measuredGas(&c, &result, &h.head, answers)
+		case result.Failure.Reason == order.Undecided:
 		case c.slot == nil:
 			findings = append(findings, l.verdictOn(&c.item, &result, &h.head))
 			findings[len(findings)-1].Fresh = c.item.TestsAge

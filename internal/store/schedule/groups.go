@@ -32,6 +32,8 @@ type group struct {
 	// last is the ticket that was last signed, and lastFrom its address.
 	last     *Ticket
 	lastFrom common.Address
+	// lender, if set, has stepped aside for its silence, and none has been signed since.
+	lender *Ticket
 	// undoneAt is when a reorg last undid one of its orders.
 	undoneAt time.Duration
 }
@@ -184,7 +186,7 @@ func (s *Scheduler) groupsChanged(old, o *order.Order) {
 				g.undoneAt = s.now.Monotonic
 			}
 			if o.HasSlot() && !old.HasSlot() {
-				g.kept = 0
+				g.kept, g.lender = 0, nil
 			}
 			s.stir(g)
 		}

@@ -11,12 +11,15 @@ import (
 )
 
 // An order that is stayed holds up its tag for a finality, and has no check meanwhile. It must not, if it could not go anyway:
-// if its max_fee is short of the price, or it is a stop whose trigger is false again.
+// if its max_fee is short of the price, or its check would fail. So it is cross-checked, as is the order behind one that is silent.
 
 // At most mostRereads such orders are read in each rereadPeriod, or in each block if that is longer.
 const rereadPeriod, mostRereads = 2 * time.Second, 16
 
-// holding lists a chain's stayed orders that hold up others, and some that no longer do.
+// failedHolderRests is how long one whose cross-check has failed stays out of its row.
+const failedHolderRests = 10 * time.Second
+
+// holding lists a chain's stayed or silent orders that hold up others, and some that no longer do.
 type holding struct {
 	tickets []*Ticket
 	nextAt  time.Duration
@@ -36,24 +39,29 @@ func (t *Ticket) hidesItsCost() bool {
 	return t.order.Spec.GasLimit == 0 && !t.order.Spec.MaxFee.IsZero()
 }
 
-// measured takes a finding of an order's gas.
+// measured takes a finding that an order passes, and of its gas.
 func (s *Scheduler) measured(t *Ticket, finding *wire.Verdict) {
 	if finding.Revision != t.order.Spec.Revision {
 		return
 	}
+	t.passedBehind(s.now.Monotonic)
 	t.leastGas, t.measuredUntil = finding.LeastGas, s.now.Monotonic+setAsideFor
 	if t.state == stayed && t.isPricedOut(s.now.Monotonic) {
 		s.enter(t, ready)
 	}
 }
 
-func (t *Ticket) holdsInDoubt() bool {
-	return t.state == stayed && (t.order.Spec.Trigger != nil || t.hidesItsCost()) && t.parkedAt.stayed.Len() > 1 && first(t.parkedAt.stayed) == t
+// toReread returns the order whose cross-check could end a ticket's hold on others, or nil.
+func (t *Ticket) toReread() *Ticket {
+	if t.state == stayed && t.parkedAt.stayed.Len() > 1 && first(t.parkedAt.stayed) == t {
+		return t
+	}
+	return t.heldBySilence()
 }
 
-// note takes the first of a row's stayed tickets, which may be nil.
+// note takes the first ticket of a row, which may be nil.
 func (h *holding) note(t *Ticket) {
-	if t != nil && !t.holds && t.holdsInDoubt() {
+	if t != nil && !t.holds && t.toReread() != nil {
 		t.holds, h.tickets = true, append(h.tickets, t)
 	}
 }
@@ -69,31 +77,35 @@ func (s *Scheduler) rereadHolders(c *Chain) {
 		t := h.tickets[0]
 		t.holds, h.tickets[0], h.tickets = false, nil, h.tickets[1:]
 		if h.note(t); t.holds {
-			s.reread(t)
+			s.reread(t.toReread())
 			asked++
 		}
 	}
 }
 
+// reread asks for a block that has whatever the order's tag has had mined.
 func (s *Scheduler) reread(t *Ticket) {
-	c, spec := t.chain, *t.order.Spec
-	measures := t.hidesItsCost()
-	if !t.guarded() {
-		spec.Preconditions = nil
-		if !measures {
-			spec.SkipSimulate, spec.GasLimit = true, guessedGas
-		}
-	}
+	c, spec := t.chain, t.order.Spec
+	turn, _ := s.ledger.ItemThrough(t.order, t.guard)
+	item := wire.Item{Order: t.order.ID, Spec: spec, Turn: turn.Turn, LeftGuard: t.order.LeftGuard, Unread: t.unread, Measures: t.state != stayed || t.hidesItsCost()}
 	for _, ln := range c.lanes {
-		if ln.working() && !ln.bars(t) && (!measures || spec.Allows(ln.state.ID.Signer)) {
-			items := []wire.Item{{Order: t.order.ID, Spec: &spec, Measures: measures, OtherSender: ln.state.ID.Signer}}
-			s.host.Hand(&wire.Work{Lane: ln.state.ID, Epoch: ln.state.Epoch, CrossCheck: true, Guard: t.guard, MinBlock: t.order.MinBlock, Items: items})
+		if ln.working() && !ln.bars(t) && spec.Allows(ln.state.ID.Signer) {
+			s.host.Hand(&wire.Work{
+				Lane: ln.state.ID, Epoch: ln.state.Epoch, CrossCheck: true, Guard: t.guard, MinBlock: max(t.order.MinBlock, c.state.Cursor.Number), Items: []wire.Item{item},
+			})
 			return
 		}
 	}
 }
 
-// showsTriggerFalse reports whether a finding sends a stayed stop back to rest.
-func (t *Ticket) showsTriggerFalse(finding *wire.Verdict) bool {
-	return t.state == stayed && finding.TriggerFalse && finding.Revision == t.order.Spec.Revision && !evidence.MayBeTheSources(finding)
+// holderFails takes a stayed order's failed cross-check. That ends nothing, since the order has yet to have its turn.
+func (s *Scheduler) holderFails(t *Ticket, finding *wire.Verdict, r *rulings) {
+	switch item, _ := s.ledger.ItemThrough(t.order, t.guard); {
+	case finding.Revision != t.order.Spec.Revision:
+	case finding.TriggerFalse && !evidence.MayBeTheSources(finding):
+		s.rule(t, finding, r)
+	case finding.Support == wire.Confirmed && finding.Turn == item.Turn:
+		t.silence = silence{}
+		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + failedHolderRests})
+	}
 }

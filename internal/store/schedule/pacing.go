@@ -134,7 +134,7 @@ type quarantine struct {
 
 // ranOutOfTime deals with an order whose batch came too late.
 func (s *Scheduler) ranOutOfTime(t *Ticket, batchSize int, r *rulings) {
-	t.gotNoVerdict(s.now.Monotonic)
+	s.noteSilence(t)
 	t.timesheet.fault = order.ByNoVerdict
 	t.chain.failing.mending.note(t, false)
 	if t.batched && batchSize > 1 && t.priority() != order.Urgent && t.lateInCompany < lateUnsplit {

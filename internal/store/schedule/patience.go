@@ -10,19 +10,25 @@ import (
 )
 
 // An outage and an order's own trouble can give the very same silence, so silence decides nothing: an exclusive order whose
-// check has no verdict keeps its place. It steps aside only for a cause of its own on which the endpoints agree.
+// check has no verdict keeps its place. It steps aside for a cause of its own on which the endpoints agree, or once the next
+// order has long been passing its cross-checks. Those show nothing of the signers, so it comes back if that order is silent too.
 
 const (
-	// stopPatience is how long a stop keeps its place without a verdict. Any other order has a deadline to end that wait.
+	// stopPatience is how long a stop keeps its place without a verdict.
 	stopPatience = time.Minute
+	// Behind any other, the next order is cross-checked after suspectedAfter, and may go once it has been passing for orderPatience.
+	suspectedAfter, orderPatience = 10 * time.Second, 3 * time.Minute
 	// An order keeps its place for turnPatience and turnBlocks blocks while its failure is confirmed, or its lane changes hands.
 	turnPatience, turnBlocks = 5 * time.Second, 2
 )
 
 // silence is an order's run of checks without a verdict.
 type silence struct {
-	since      time.Duration
-	keepsPlace bool
+	// Its first was at since, and its latest at until.
+	since, until time.Duration
+	keepsPlace   bool
+	// nextPassed spans the cross-checks that the next order of its tag has passed meanwhile.
+	nextPassed struct{ first, last time.Duration }
 }
 
 // isSilence reports whether a verdict names no cause that is known to be the order's own.
@@ -42,10 +48,50 @@ func (t *Ticket) noteFunds(ln *Lane, verdict *wire.Verdict) bool {
 	return t.order.Spec.Signer != nil || !slices.ContainsFunc(t.chain.lanes, mayPay)
 }
 
-// gotNoVerdict notes a check that an outage may have spoilt.
+// noteSilence takes a check that an outage may have spoilt.
+func (s *Scheduler) noteSilence(t *Ticket) {
+	kept := t.silence.keepsPlace
+	if t.gotNoVerdict(s.now.Monotonic); !t.order.Spec.Exclusive {
+		return
+	}
+	g := t.tagSeat().group
+	if lender := g.lender; lender != nil && lender != t && lender.chain == t.chain {
+		g.lender, lender.silence.nextPassed = nil, silence{}.nextPassed
+		if lender.awaitsCheck() {
+			s.enter(lender, ready)
+		}
+	}
+	if kept && !t.silence.keepsPlace && t.order.Spec.Trigger == nil {
+		g.lender = t
+	}
+	t.chain.holding.note(t)
+}
+
 func (t *Ticket) gotNoVerdict(now time.Duration) {
-	spec, since := t.order.Spec, cmp.Or(t.silence.since, now)
-	t.silence = silence{since: since, keepsPlace: spec.Exclusive && (spec.Trigger == nil || now-since < stopPatience)}
+	spec, quiet := t.order.Spec, &t.silence
+	quiet.since, quiet.until = cmp.Or(quiet.since, now), now
+	isPatient := quiet.nextPassed.last-quiet.nextPassed.first < orderPatience
+	quiet.keepsPlace = spec.Exclusive && isPatient && (spec.Trigger == nil || now-quiet.since < stopPatience)
+}
+
+// heldBySilence returns the next order of a ticket's tag, if that waits only for the ticket's long silence to end.
+func (t *Ticket) heldBySilence() *Ticket {
+	if !t.silence.keepsPlace || t.order.Spec.Trigger != nil || t.silence.until-t.silence.since < suspectedAfter || first(t.tagSeat().waiting) != t {
+		return nil
+	}
+	next, _ := t.tagSeat().waiting.GetAt(1)
+	return next
+}
+
+// passedBehind takes a cross-check that an order has passed.
+func (t *Ticket) passedBehind(now time.Duration) {
+	if !t.order.Spec.Exclusive {
+		return
+	}
+	if ahead := first(t.tagSeat().waiting); ahead != nil && ahead.heldBySilence() == t {
+		passed := &ahead.silence.nextPassed
+		passed.first, passed.last = cmp.Or(passed.first, now), now
+	}
 }
 
 // awaitsCheck reports whether a ticket waits only to be checked again.

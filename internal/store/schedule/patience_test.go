@@ -210,3 +210,48 @@ func TestAStopWithNoVerdictKeepsItsPlaceForAMinute(t *testing.T) {
 		}
 	}
 }
+
+// Bug 454.
+func TestAnOrderWhoseCheckIsNeverAnsweredIsPassed(t *testing.T) {
+	for _, elects := range []bool{false, true} {
+		r := newTagRig(4, firstIsSilent)
+		if elects {
+			r.run(10)
+			r.elect()
+		}
+		if r.run(int(5 * time.Minute / r.profile.BlockTime)); r.ran() != "123" {
+			t.Errorf("after five minutes %q ran", r.ran())
+		}
+	}
+}
+
+// Cross-checks pass while no signer answers. The outage ends just after the next order's own check, or much later.
+func TestALongOutageThatSparesCrossChecksReordersNoTag(t *testing.T) {
+	for _, checks := range []int{1, 3} {
+		tried := 0
+		r := newTagRig(3, func(r *tagRig, place int) *wire.Verdict {
+			if r.measuring || tried == checks {
+				return nil
+			}
+			if place > 0 {
+				tried++
+			}
+			return noVerdict()
+		})
+		if r.run(int(15 * time.Minute / r.profile.BlockTime)); r.ran() != "012" {
+			t.Errorf("%q ran after %d checks out of turn", r.ran(), tried)
+		}
+	}
+}
+
+func TestAnOrderThatNeedsTheEffectOfASilentOneWaitsForIt(t *testing.T) {
+	r := newTagRig(3, func(r *tagRig, place int) *wire.Verdict {
+		if place == 1 {
+			return r.isFalse()
+		}
+		return firstIsSilent(r, place)
+	})
+	if r.run(int(10 * time.Minute / r.profile.BlockTime)); r.anyFailed() || r.ran() != "" {
+		t.Errorf("%q ran, and some failed: %v", r.ran(), r.anyFailed())
+	}
+}

@@ -39,7 +39,7 @@ func (s *Scheduler) refused(id order.ID, why error) {
 
 // setBack delays an order that the ledger has refused again.
 func (s *Scheduler) setBack(t *Ticket, r *rulings) {
-	t.gotNoVerdict(s.now.Monotonic)
+	s.noteSilence(t)
 	s.nap(t)
 	if t.naps > napsUntilShown {
 		s.show(t, t.chain.state.Cursor.Number, order.Failure{Detail: "the journal refuses it: " + t.refusal.Error()}, r)

@@ -39,8 +39,9 @@ type rig struct {
 	// verdict, if set, says why an order is not signed.
 	verdict func(*order.Spec) *wire.Verdict
 	version uint8
-	// playing is the lane that verdict is asked about.
-	playing *order.Lane
+	// playing is the lane that verdict is asked about, and measuring means that it only cross-checks.
+	playing   *order.Lane
+	measuring bool
 	// shunned, unless zero, is an address that blocks leave out.
 	shunned common.Address
 	// mines, if set, is how many slots the next block takes.
@@ -168,7 +169,11 @@ func (r *rig) finishSteps() {
 
 func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 	ln, ready := r.queue.lane(work.Lane.Signer), wire.Ready{Batch: work.Batch}
-	if r.playing = ln.state; work.Carriers != nil {
+	if r.playing, r.measuring = ln.state, work.CrossCheck; work.CrossCheck && work.Items[0].Measures {
+		r.measure(ln, &work.Items[0])
+		return nil
+	}
+	if work.Carriers != nil {
 		return r.carry(ln, work)
 	}
 	var write wire.Journal
@@ -201,6 +206,18 @@ func (r *rig) play(work *wire.Work) (signed []*order.Order) {
 	}
 	r.tell(ln, ready)
 	return signed
+}
+
+// measure plays a cross-check that reports a pass too.
+func (r *rig) measure(ln *Lane, item *wire.Item) {
+	finding := wire.Verdict{}
+	if verdict := r.verdict(item.Spec); verdict != nil && verdict.Failure.Reason == order.Undecided {
+		return
+	} else if verdict != nil {
+		finding = *verdict
+	}
+	finding.Order, finding.Revision, finding.Turn = item.Order, item.Spec.Revision, item.Turn
+	r.Ready(ln, &wire.Ready{Findings: []wire.Verdict{finding}}, r.clock)
 }
 
 // block follows a block that mines everything signed.

@@ -233,7 +233,7 @@ func TestAnExclusiveOrderKeepsItsTurnThroughLateBatchesButHoldsNoUrgentOne(t *te
 	r.flood("tag", 2, order.Spec{Exclusive: true})
 	for range 900 { // No lane answers for 90 s.
 		for _, work := range r.round() {
-			if key := work.Items[0].Spec.Key; key != "{tag}0" {
+			if key := work.Items[0].Spec.Key; key != "{tag}0" && !work.CrossCheck {
 				t.Fatalf("%s has passed it", key)
 			}
 		}

@@ -160,7 +160,7 @@ func (s *Scheduler) judge(ln *Lane, t *Ticket, item *wire.Item, verdict *wire.Ve
 		t.timesheet.fault = order.ByFunds
 	}
 	if isSilence(verdict) && !unpaid {
-		t.gotNoVerdict(s.now.Monotonic)
+		s.noteSilence(t)
 		t.chain.failing.mending.note(t, false)
 	} else {
 		t.silence, t.keptOut = silence{}, verdict.Needs != 0
@@ -344,8 +344,8 @@ func (s *Scheduler) takeFinding(t *Ticket, r *rulings) {
 		s.measured(t, finding)
 		return
 	}
-	if t.showsTriggerFalse(finding) {
-		s.rule(t, finding, r)
+	if t.state == stayed {
+		s.holderFails(t, finding, r)
 		return
 	}
 	if t.state != ready && t.state != asleep || t.nap.doom != nil || t.failures.Strength < evidence.Unconfirmed || t.order.Spec.Revision != finding.Revision {

@@ -1,0 +1,37 @@
+package lane
+
+import (
+	"github.com/ethereum/go-ethereum/common"
+
+	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/wire"
+)
+
+// A cross-check measures an order that holds up its tag, to show whether its max_fee would cover the limit that it is going to get.
+
+// planAmple adds the run that shows whether a plain order can have a gas trial, if that matters.
+func (l *Lane) planAmple(plan *check.Plan, item *wire.Item) *check.Pair {
+	if !item.Measures || item.Spec.GasLimit != 0 || item.Spec.MaxFee.IsZero() || l.now < l.simulations.at {
+		return nil
+	}
+	return l.sizing(&l.head).Add(plan, l.state.ID.Signer, item)
+}
+
+// measuredGas is leastGas, or all the gas there is for a plain order that can have no trial.
+func (l *Lane) measuredGas(c *crossCheckCase, result *check.Result, head *chain.Head, answers []chain.Answer) uint64 {
+	least := l.leastGas(&c.item, result, head, l.view.MarkGas)
+	if c.item.Spec.GasLimit != 0 || c.guard != (common.Address{}) {
+		return least
+	}
+	sizing := l.sizing(head)
+	trial := check.Trial{Data: c.item.Spec.Call.Extended(result.Appended).Data, Estimate: sizing.Estimate(result), HasValue: !c.item.Spec.Call.Value.IsZero()}
+	if c.ample != nil {
+		sizing.Fill(&trial, c.ample, c.crossCheck.Check(), answers)
+	}
+	mayHaveTrial := trial.Unanswered != nil && trial.Unanswered.Limit != chain.NoMethod || trial.Ample != nil && trial.Ample.Succeeded && !trial.Lone && !trial.Ample.Floored
+	if limit, _ := sizing.Limit(trial); !mayHaveTrial {
+		return max(least, limit)
+	}
+	return least
+}
