@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
@@ -48,8 +47,7 @@ func TestOrdersWithSourcesJamNoLaneBehindDistantEndpoints(t *testing.T) {
 	}
 }
 
-func TestOpenBug993UrgentOrdersWithASourceLeaveOthersATurnBehindDistantEndpoints(t *testing.T) {
-	knownbug.Expect(t, 993, "is not signed")
+func TestUrgentOrdersWithASourceLeaveOthersATurnBehindDistantEndpoints(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.nodes[0].delay = 280 * time.Millisecond
 		w.run(3 * time.Second)

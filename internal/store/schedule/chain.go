@@ -55,6 +55,7 @@ type Chain struct {
 	unanswered  unanswered
 	holding     holding
 	vanguard    vanguard
+	headStart   headStart
 	// mendedAt is when the orders of a source that had mended were last woken.
 	mendedAt time.Duration
 	unfed    unfed
@@ -64,7 +65,8 @@ type Chain struct {
 	// common says until when each such revert counts as that.
 	common map[commonRevert]time.Duration
 
-	carrying carrying
+	carrying     carrying
+	openCarriers [order.Priorities][]openCarrier
 
 	// Policy, unless nil, says which orders are guarded.
 	Policy *policy.Rules

@@ -96,6 +96,7 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 		if c.vanguardRoom(now.Monotonic) <= 0 {
 			return c.vanguard.until
 		}
+		c.headStart.holds = c.urgentIsBeingChecked(now.Monotonic)
 		most := s.batchLimit(c, u)
 		if most <= 0 {
 			s.handOutTopUps(c, &u)
@@ -120,6 +121,9 @@ func (s *Scheduler) handOut(c *Chain, now Clock) time.Duration {
 			declined += passed
 		}
 		setAside += max(waiting-c.ready()-(c.out-out), 0)
+	}
+	if c.headStart.holds {
+		return c.headStart.since + longestHeadStart
 	}
 	if c.carrying.wakeAt > now.Monotonic {
 		return c.carrying.wakeAt
@@ -166,7 +170,7 @@ func (c *Chain) wantsLane(u usage) bool {
 // serves reports whether a priority may have another order now. Low ones wait while a normal one is ready,
 // since that may be waiting for a certain lane, and all of its line with it.
 func (c *Chain) serves(p order.Priority, u usage) bool {
-	return (p != order.Low || c.lines[order.Normal].ready == 0) && !c.review.keepsBack(p) && c.admits(p, u, 0)
+	return (p != order.Low || c.lines[order.Normal].ready == 0) && !c.review.keepsBack(p) && !c.headStart.keepsBack(p) && c.admits(p, u, 0)
 }
 
 // nextLane returns a free lane that an order is waiting for, or else the next free one in turn. It also returns how many lanes that passed.
@@ -208,6 +212,8 @@ type filling struct {
 	passed, hidden []*Ticket
 	// leftOne means that an order waits for a batch of its route, so this one may take no lower priority.
 	leftOne bool
+	// leftForOverlap means that one waits since the lane may have only one batch.
+	leftForOverlap bool
 	// borrowing means that the ticket on offer is ahead of its turn.
 	borrowing bool
 	// last is the suspect that is to end the batch, or nil. closing means that it is on offer.
@@ -235,7 +241,8 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	most := min(limit, c.ready())
 	f.tickets, f.items = make([]*Ticket, 0, most), make([]wire.Item, 0, most)
 	s.offerCalled(f)
-	for _, p := range serviceOrder {
+	owed := ln.owesTurn && !c.backlog
+	for _, p := range turnOrder(owed) {
 		for f.takes(p) {
 			if f.tried%prefetch.Run == 0 {
 				c.lines[p].fetchFront(f.limit - len(f.items))
@@ -256,9 +263,9 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	}
 	s.putBack(f)
 	s.offerLast(f)
-	ln.retrying = 0
+	ln.retrying, ln.owesTurn = 0, f.keepsOthersOut()
 	if len(f.items) == 0 {
-		return false
+		return owed && s.fill(ln, limit, u)
 	}
 	f.survivorsFirst()
 	for _, aside := range f.splitOff(maxAsides - len(ln.aside)) {
@@ -319,6 +326,7 @@ func (s *Scheduler) hand(ln *Lane, b *batch) *batch {
 	ln.noteOverlap(b)
 	c.charge(b)
 	c.vanguard.handed(b)
+	c.headStart.handed(s.now.Monotonic)
 	s.host.Hand(&wire.Work{
 		Lane: ln.state.ID, Epoch: ln.state.Epoch, Batch: b.id, MinBlock: c.state.Cursor.Number, Items: b.items, Prices: c.offered, Deal: c.deal(b),
 		Aside: b.aside, Final: c.state.Final, Cursor: c.state.Cursor, Guard: b.guard, Carriers: b.carriers, Version: s.ledger.Version(), Widest: c.widest(s.now.Monotonic),
@@ -353,7 +361,7 @@ func (s *Scheduler) offer(f *filling, t *Ticket, charged bool) bool {
 		s.sleep(t, nap{reason: wire.ForSibling, until: s.now.Monotonic + routeRetry})
 	case t.order.MinBlock > c.state.Cursor.Number:
 		s.sleep(t, nap{reason: wire.ForBlock, until: never, block: t.order.MinBlock})
-	case t.awaits.pending():
+	case s.awaitsThoseAhead(t):
 		s.sleep(t, nap{reason: wire.ForBlock, until: s.now.Monotonic + c.profile.BlockTime, block: c.state.Cursor.Number + 1, keepsTurn: spec.Exclusive})
 	case !t.order.InTime(s.now.Interval()): // The ledger would refuse it, and the rest of its batch.
 		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + timeRetry})

@@ -46,6 +46,8 @@ type Lane struct {
 	batch *batch
 	// aside are the batches that wait in it for a source.
 	aside []*batch
+	// owesTurn means that its last batch was urgent, and had room for an order that could not share it.
+	owesTurn bool
 	// retrying counts the retries in the batch that is being put together.
 	retrying int
 	// called are the retries that are to lead its next batch.
@@ -89,6 +91,7 @@ func (c *Chain) AddLane(state *order.Lane, unmined []*order.Order, open func() b
 	for _, o := range unmined {
 		ln.signed(o, float64(o.Attempts[0].Fees.Limit()), c.pricedAt)
 	}
+	ln.inheritCarriers(unmined)
 	c.lanes, c.byKey[state.ID.Signer] = append(c.lanes, ln), ln
 	return ln
 }

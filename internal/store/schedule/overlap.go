@@ -1,9 +1,14 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"github.com/kestrel-perps/kestrel/internal/order"
+)
 
 // A lane checks its batches one after another, and each has max_check_age from when it was handed out. With distant endpoints
 // there is time for one only, so a lane then gets one at a time. Retries are left out, or a source that hangs would keep every lane.
+// Urgent orders would then have every batch, however few they are. So outside a backlog the others get every second one.
 // See journal/bug-993-distant-endpoints-and-sources.md.
 
 type overlap struct {
@@ -45,8 +50,23 @@ func (f *filling) wouldOverlap(t *Ticket) bool {
 	}
 	for _, other := range f.tickets {
 		if !other.isRetry() {
-			return other.asideKind() != t.asideKind()
+			overlaps := other.asideKind() != t.asideKind()
+			f.leftForOverlap = f.leftForOverlap || overlaps
+			return overlaps
 		}
 	}
 	return false
+}
+
+// keepsOthersOut reports whether a batch is urgent, and has left out an order for want of a second batch.
+func (f *filling) keepsOthersOut() bool {
+	return f.leftForOverlap && f.tickets[0].priority() == order.Urgent
+}
+
+// turnOrder returns the order in which a batch takes the priorities.
+func turnOrder(owesTurn bool) [order.Priorities]order.Priority {
+	if owesTurn {
+		return [...]order.Priority{order.Normal, order.Low, order.Urgent}
+	}
+	return serviceOrder
 }

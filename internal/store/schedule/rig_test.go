@@ -55,6 +55,7 @@ type rig struct {
 func (*rig) ItemThrough(o *order.Order, _ common.Address) (wire.Item, string) {
 	return wire.Item{Order: o.ID, Spec: o.Spec}, ""
 }
+func (*rig) Order(string) *order.Order                     { return nil }
 func (*rig) Predecessors([]order.Slot) []order.Predecessor { return nil }
 func (*rig) Fate(*order.Doom) ([]order.ID, bool)           { return nil, false }
 func (*rig) InFlight(*order.Spec) bool                     { return false }

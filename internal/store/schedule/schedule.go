@@ -42,6 +42,7 @@ func (c Clock) Interval() order.Interval { return c.Margin.Around(c.Wall) }
 
 // Ledger is what a Scheduler reads of the ledger.
 type Ledger interface {
+	Order(key string) *order.Order
 	ItemThrough(o *order.Order, guard common.Address) (item wire.Item, blockedBy string)
 	Predecessors([]order.Slot) []order.Predecessor
 	Forerunners(o *order.Order, checked uint64) []order.Predecessor

@@ -74,8 +74,8 @@ type Ticket struct {
 	batched, revertsWithoutGas bool
 	// failedBehind counts its checks that have failed behind a member that ran. unread is for its item.
 	failedBehind, unread int
-	// awaits is what its next check must see.
-	awaits awaited
+	// awaits has the keys of the orders whose effects its next check must see.
+	awaits []string
 	// gasLimit, unless zero, is the limit that its next check should try.
 	gasLimit uint64
 	// served, unless zero, is the block that its last check was told of. That was of servedRevision, and ended at servedAt.

@@ -90,7 +90,7 @@ func (s *Scheduler) end(ln *Lane, b *batch, verdicts []wire.Verdict) {
 			t.let = t.failing() // Its second check belongs to the same turn.
 			s.enter(t, ready)
 		case verdict != nil && (verdict.InCompany || verdict.Displaced): // Neither says anything of the order itself.
-			b.revertedBehind(ln, i, verdict)
+			b.revertedBehind(i, verdict)
 			s.enter(t, ready)
 		case verdict != nil && verdict.Early:
 			s.awaitBlock(t)
