@@ -1,6 +1,6 @@
 # Bug 355: an order that could not go held its tag for a finality
 
-**Partly open.** Found by [the judge of waits](every-wait-ends.md), in 16 of its first 800 seeds. Sound exclusive orders, stops among them, waited behind one that needed a finality to change its address or route. That one's `max_fee` was too low, or its trigger was false again.
+**Fixed.** Found by [the judge of waits](every-wait-ends.md), in 16 of its first 800 seeds. Sound exclusive orders, stops among them, waited behind one that needed a finality to change its address or route. That one's `max_fee` was too low, or its trigger was false again.
 
 **Cause.** An order that waits for finality keeps its place, and has no check meanwhile. So its own reasons to wait showed only afterwards.
 
@@ -21,7 +21,12 @@ Only an order's own terms now count. `TestAnOrderIsNotPricedOutOfItsTurnByOtherO
 One whose `max_fee` covered 21,000 gas but not its call still held its row. While it holds up others, the same periodic cross-check now estimates its own call, and signs nothing.
 The lowest endpoint's estimate counts, with its margin, and for a minute. That is the third case of the test above, and was the expected failure. It costs up to two estimates in each of those cross-checks.
 
-## What is left
+## An order whose check would fail
 
-An order whose precondition or call would fail now still holds its row, as `TestOpenBug355AnOrderWhosePreconditionIsFalseHoldsNoOther` shows. So does one that will be given all of `max_gas`, and cannot pay for that.
-Left to try: let a failed cross-check take it out of the row. That needs the block to show the orders that it follows, or a sound order would lose its turn to an endpoint that lags.
+One whose precondition or call would fail still held its row, since the cross-check left those out. It is now the whole check, at the followed block or a later one, which has the orders that it follows.
+A confirmed failure takes the order out of its row for 10 s, and ends nothing. A finding is dropped if another of the tag has been signed since, or if only its sender is at fault.
+The same cross-check runs a call with all the gas, if it has a `max_fee` and no `gas_limit`. That shows whether it can have a gas trial, or must pay for all of `max_gas`.
+
+**Cost.** Every order that holds up others is now cross-checked, and not only stops and those with a `max_fee`. The bound of 16 in each period stays. An order whose condition is false for a moment loses its turn, as it would in an ordinary check.
+
+**Tests.** `TestAnOrderWhoseCheckWouldFailHoldsNoOtherAndDoesNotEndForIt` was the expected failure, and now also has an election and a holder's end. `TestAnOrderThatCanHaveNoGasTrialIsMeasuredAtAllTheGas` is the lane's. Neither case was run on real processes.

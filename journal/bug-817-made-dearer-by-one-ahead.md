@@ -10,7 +10,7 @@
 | Give it four times the limit at the head | Not built. That is a guess, and an order that needs more still fails. |
 | **Its trial waits until those ahead are mined** | Kept. It then meets the state in which it will run, and a true conflict costs no revert on chain. |
 
-**The cost.** A spared member that reverts behind signed ones waits for their block, also if it only needed more than the usual limit. It does not wait for a stuck lane, and a new leader forgets the wait. It then stands as any order does that another carrier makes dearer.
+**The cost.** A spared member that reverts behind signed ones waits for their block, also if it only needed more than the usual limit. At first it did not wait for a stuck lane, and a new leader forgot the wait, which was [bug 823](bug-823-an-election-forgets-the-wait.md).
 
 **Test.** `TestADeclaredMemberThatOneAheadMakesDearerLosesNoTry` failed first.
 

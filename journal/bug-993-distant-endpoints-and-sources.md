@@ -1,6 +1,6 @@
 # Bug 993: with distant endpoints, orders with `append` jam their chain
 
-**Fixed, except beside a stream of urgent orders.** An independent tester, a model, found it.
+**Fixed.** An independent tester, a model, found it.
 
 **How it showed.** Both endpoints are 280 ms away. A move fires 300 stops with `append`, beside 10 other orders a second. After 42 s, 157 stops and 375 of the 400 others were unsigned.
 
@@ -20,8 +20,11 @@ On real processes all 300 stops are now signed within 4.5 s, and the others with
 | The lane gives back a batch that cannot be in time | Not built. One kind of order would always lose. |
 | The lane checks its batches side by side | Not built. They propose the same nonces. |
 
-**What is left.** A second tester, a model, sent 20 to 100 urgent orders with `append` a second, 240 ms away. Each free lane took those, and nothing gave the others a turn. On one key, normal stops waited 16 s, until the stream ended. Version 8 signed none of them.
-With a source that hangs, this is worse than version 8: orders with no source waited 9.6 s against 1.5 s on one key, and 13.2 against 5.4 s on four. The fix stays, since the jam needed no fault. No mend has been tried. Kinds of batch could take turns, at the cost of urgent orders.
+**Urgent orders then took every batch.** A second tester, a model, sent 20 to 100 urgent orders with `append` a second, 240 ms away. Each free lane took those, and nothing gave the others a turn. On one key, normal stops waited 16 s, until the stream ended. Version 8 signed none of them.
+With a source that hangs, this was worse than version 8: orders with no source waited 9.6 s against 1.5 s on one key, and 13.2 against 5.4 s on four.
+
+Now a lane whose urgent batch has left out an order, only for want of a second batch, offers its next one to the lower priorities first. In a backlog it does not, since their nonces would hold up the urgent orders for blocks. Version 8 kept such a lane too.
+So an urgent order may wait for one more batch. On one key and a busy host, with the source hanging, the worst wait of an order with no source was 3.6 s, and 3.4 s in version 8 beside it.
 
 **Tests.** `TestOrdersWithSourcesJamNoLaneBehindDistantEndpoints` fails without the fix, calm, with an election and with the holder killed.
-`TestOpenBug993UrgentOrdersWithASourceLeaveOthersATurnBehindDistantEndpoints` is expected to fail.
+`TestUrgentOrdersWithASourceLeaveOthersATurnBehindDistantEndpoints` fails without the turns.
