@@ -241,7 +241,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	most := min(limit, c.ready())
 	f.tickets, f.items = make([]*Ticket, 0, most), make([]wire.Item, 0, most)
 	s.offerCalled(f)
-	owed := ln.owesTurn && !c.backlog
+	owed := ln.owesTurn && (!c.backlog || ln.state.Next == ln.filledAt)
 	for _, p := range turnOrder(owed) {
 		for f.takes(p) {
 			if f.tried%prefetch.Run == 0 {
@@ -263,7 +263,7 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	}
 	s.putBack(f)
 	s.offerLast(f)
-	ln.retrying, ln.owesTurn = 0, f.keepsOthersOut()
+	ln.retrying, ln.owesTurn, ln.filledAt = 0, f.keepsOthersOut(), ln.state.Next
 	if len(f.items) == 0 {
 		return owed && s.fill(ln, limit, u)
 	}

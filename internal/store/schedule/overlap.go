@@ -8,7 +8,7 @@ import (
 
 // A lane checks its batches one after another, and each has max_check_age from when it was handed out. With distant endpoints
 // there is time for one only, so a lane then gets one at a time. Retries are left out, or a source that hangs would keep every lane.
-// Urgent orders would then have every batch, however few they are. So outside a backlog the others get every second one.
+// Urgent orders would then have every batch, however few they are. So the others get every second one, but in a backlog only after one that signed nothing.
 // See journal/bug-993-distant-endpoints-and-sources.md.
 
 type overlap struct {
