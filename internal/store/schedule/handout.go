@@ -212,8 +212,6 @@ type filling struct {
 	passed, hidden []*Ticket
 	// leftOne means that an order waits for a batch of its route, so this one may take no lower priority.
 	leftOne bool
-	// leftForOverlap means that one waits since the lane may have only one batch.
-	leftForOverlap bool
 	// borrowing means that the ticket on offer is ahead of its turn.
 	borrowing bool
 	// last is the suspect that is to end the batch, or nil. closing means that it is on offer.
@@ -240,8 +238,10 @@ func (s *Scheduler) fill(ln *Lane, limit int, u *usage) bool {
 	f := &filling{lane: ln, usage: u, limits: s.limits, limit: limit, gasLimit: c.batchGas(*u), carrierGas: c.carrierGas()}
 	most := min(limit, c.ready())
 	f.tickets, f.items = make([]*Ticket, 0, most), make([]wire.Item, 0, most)
-	s.offerCalled(f)
 	owed := ln.owesTurn && (!c.backlog || ln.state.Next == ln.filledAt)
+	if !owed {
+		s.offerCalled(f)
+	}
 	for _, p := range turnOrder(owed) {
 		for f.takes(p) {
 			if f.tried%prefetch.Run == 0 {

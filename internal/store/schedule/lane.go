@@ -46,7 +46,7 @@ type Lane struct {
 	batch *batch
 	// aside are the batches that wait in it for a source.
 	aside []*batch
-	// owesTurn means that its last batch was urgent, and had room for an order that could not share it. filledAt was its next nonce then.
+	// owesTurn means that its last batch was urgent, and kept it from taking a second. filledAt was its next nonce then.
 	owesTurn bool
 	filledAt order.Nonce
 	// retrying counts the retries in the batch that is being put together.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -50,17 +51,16 @@ func (f *filling) wouldOverlap(t *Ticket) bool {
 	}
 	for _, other := range f.tickets {
 		if !other.isRetry() {
-			overlaps := other.asideKind() != t.asideKind()
-			f.leftForOverlap = f.leftForOverlap || overlaps
-			return overlaps
+			return other.asideKind() != t.asideKind()
 		}
 	}
 	return false
 }
 
-// keepsOthersOut reports whether a batch is urgent, and has left out an order for want of a second batch.
+// keepsOthersOut reports whether a batch is urgent, and its lane has time for no second one that others may need.
 func (f *filling) keepsOthersOut() bool {
-	return f.leftForOverlap && f.tickets[0].priority() == order.Urgent
+	isUrgent := len(f.tickets) > 0 && f.tickets[0].priority() == order.Urgent
+	return f.lane.chain.overlap.barred && isUrgent && (f.leftOne || slices.ContainsFunc(f.tickets, (*Ticket).urgentlyFetches))
 }
 
 // turnOrder returns the order in which a batch takes the priorities.
