@@ -23,8 +23,9 @@ On real processes all 300 stops are now signed within 4.5 s, and the others with
 **Urgent orders then took every batch.** A second tester, a model, sent 20 to 100 urgent orders with `append` a second, 240 ms away. Each free lane took those, and nothing gave the others a turn. On one key, normal stops waited 16 s, until the stream ended. Version 8 signed none of them.
 With a source that hangs, this was worse than version 8: orders with no source waited 9.6 s against 1.5 s on one key, and 13.2 against 5.4 s on four.
 
-Now a lane whose urgent batch has left out an order, only for want of a second batch, offers its next one to the lower priorities first. In a backlog it does so only if that batch signed nothing, since their nonces would hold up the urgent orders for blocks.
-So an urgent order may wait for one more batch. On one key and a busy host, with the source hanging, the worst wait of an order with no source was 3.6 s, and 3.4 s in version 8 beside it.
+Now a lane that an urgent batch has kept from taking a second offers its next one to the lower priorities first. In a backlog it does so only if that batch signed nothing, since their nonces would hold up the urgent orders for blocks.
+At first only a batch that had left an order out owed that turn. With four keys, retries then filled the urgent batches, no other order was ever offered, and those waited 10 to 13 s.
+So an urgent order may wait for one more batch. On one key and a busy host, with the source hanging, the worst wait of an order with no source was 3.6 s, and 3.4 s in version 8 beside it. On four keys it was 1.3 and 1.4 s, where version 8 had 1.7 and 5.6.
 
 **Tests.** `TestOrdersWithSourcesJamNoLaneBehindDistantEndpoints` fails without the fix, calm, with an election and with the holder killed.
 `TestUrgentOrdersWithASourceLeaveOthersATurnBehindDistantEndpoints` fails without the turns.

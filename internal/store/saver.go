@@ -13,9 +13,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/backup"
-	"github.com/kestrel-perps/kestrel/internal/store/dispatch"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 const (
@@ -33,8 +31,6 @@ const (
 	// A checkpoint of largeCheckpoint bytes is made durable even for a range read. Through the memtable it would be one buffer, and
 	// copying that as it grows cannot be interrupted, so a collection would stop the whole store meanwhile.
 	largeCheckpoint = 16 << 20
-	// maxScans bounds the range reads that wait for a checkpoint.
-	maxScans = 1024
 	// diskPatience is how long one use of the disk may take before it counts as hanging. The largest checkpoint takes a few seconds.
 	diskPatience = 10 * time.Second
 )
@@ -84,34 +80,18 @@ func (s *saver) hangs() bool {
 	return since != nil && time.Since(*since) > diskPatience
 }
 
-type scan struct {
-	peer    dispatch.Peer
-	request *wire.Request
-	since   time.Time
-}
-
-func (s scan) refuse() {
-	s.peer.Send(&wire.Message{Reply: &wire.Reply{ID: s.request.ID, Problem: wire.Busy}})
-}
-
-func (s *store) Scan(p dispatch.Peer, request *wire.Request) {
-	next := scan{p, request, time.Now()}
-	select {
-	case s.saver.scans <- next:
-	default:
-		next.refuse()
-	}
-}
-
 func (s *store) keepSaving(ctx context.Context) error {
 	poll := time.NewTicker(saverPoll)
 	defer poll.Stop()
 	// Voters save at different moments, so that a quorum of them is never busy with it at once.
 	last, err := lastSave{at: time.Now().Add(-rand.N(savePeriod))}, s.measureDisk()
+	var waiting scanLines
 	for err == nil {
 		select {
-		case first := <-s.saver.scans:
-			err = s.useDisk(func() error { return s.scan(first) })
+		case next := <-s.saver.scans:
+			waiting.add(next)
+		case <-waiting.ready():
+			err = s.useDisk(func() error { return s.scan(&waiting) })
 		case <-poll.C:
 			err = cmp.Or(s.saveIfDue(&last), s.measureDisk(), s.useDisk(s.fillFilter), s.useDisk(s.reclaim))
 			s.watchBackup()
@@ -169,28 +149,6 @@ func (s *store) measureDisk() error {
 	usage, err := vfs.Default.GetDiskUsage(s.node.DataDir)
 	s.saver.free.Store(usage.AvailBytes)
 	return err
-}
-
-// scan answers every range read that waits, from one checkpoint.
-func (s *store) scan(first scan) error {
-	scans := []scan{first}
-	for range len(s.saver.scans) {
-		scans = append(scans, <-s.saver.scans)
-	}
-	if err := s.save(false); err != nil {
-		return err
-	}
-	for _, next := range scans {
-		// Answering one whose sender has given up would only make the next late too.
-		if patience := next.request.Patience; patience != 0 && time.Since(next.since) > patience {
-			next.refuse()
-		} else {
-			reply := ledger.Scan(s.disk, next.request)
-			reply.For = next.request.By
-			next.peer.Send(&wire.Message{Reply: reply})
-		}
-	}
-	return nil
 }
 
 func (s *store) saveDurably() error {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -61,7 +62,7 @@ func newLimits() *limits {
 		cancels:     quota{max: 4096, of: "cancellations"},
 		positions:   quota{max: 4096, of: "positions"},
 		reads:       quota{max: 4096, of: "reads"},
-		pages:       quota{max: 128, of: "listings"},
+		pages:       quota{max: 160, each: 128, of: "listings"},
 		waits:       quota{max: 10_000, of: "waits"},
 		streams:     quota{max: 256, of: "event streams"},
 		admin:       quota{max: 256, of: "operators' requests"},
@@ -73,6 +74,30 @@ type quota struct {
 	used atomic.Int64
 	max  int64
 	of   string
+	// each, unless zero, is the most that one token may hold, so that it cannot keep the others out. held has a *atomic.Int64 for each name.
+	each int64
+	held sync.Map
+}
+
+// takeFor takes one for a token, and returns what gives it back.
+func (q *quota) takeFor(token string) (give func(), _ *client.Problem) {
+	if refusal := q.take(); refusal != nil {
+		return nil, refusal
+	}
+	if q.each == 0 {
+		return func() { q.give(1) }, nil
+	}
+	counter, _ := q.held.LoadOrStore(token, new(atomic.Int64))
+	held, _ := counter.(*atomic.Int64)
+	give = func() {
+		held.Add(-1)
+		q.give(1)
+	}
+	if held.Add(1) > q.each {
+		give()
+		return nil, problem(client.CodeOverloaded, "this executor is at its limit of %d %s at once for one token", q.each, q.of)
+	}
+	return give, nil
 }
 
 func (q *quota) take() *client.Problem { return q.takeLeaving(1, 0) }

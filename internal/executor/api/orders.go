@@ -28,10 +28,11 @@ const unknownState = "must be one of waiting, queued, sent, included, confirmed,
 
 func (s *server) get(x *exchange) *client.Problem {
 	if key := x.request.PathValue("key"); order.IsCarrierKey(key) { // A lane shows such a key for what blocks it.
-		if refusal := s.limits.pages.take(); refusal != nil {
+		give, refusal := s.limits.pages.takeFor(x.token.Name)
+		if refusal != nil {
 			return refusal
 		}
-		defer s.limits.pages.give(1)
+		defer give()
 		return s.sendByHash(x, path.Base(key))
 	}
 	key, badKey := x.key()
@@ -122,10 +123,11 @@ func (s *server) sendExplained(x *exchange, key string) *client.Problem {
 func (s *server) sendWithLogs(x *exchange, o *order.Order) *client.Problem {
 	var logs []chain.Log
 	if o.Inclusion.Outcome == order.CallSucceeded {
-		if refusal := s.limits.pages.take(); refusal != nil {
+		give, refusal := s.limits.pages.takeFor(x.token.Name)
+		if refusal != nil {
 			return refusal
 		}
-		defer s.limits.pages.give(1)
+		defer give()
 		all, err := s.receiptLogs(x.request.Context(), o.Spec.ChainID, o.Inclusion)
 		if err == nil {
 			logs, err = ownLogs(all, o.Inclusion.Record)

@@ -119,10 +119,11 @@ func (s *server) run(route *route, x *exchange) *client.Problem {
 		}
 	}
 	if route.quota != nil {
-		if refusal := route.quota.take(); refusal != nil {
+		give, refusal := route.quota.takeFor(x.token.Name)
+		if refusal != nil {
 			return refusal
 		}
-		defer route.quota.give(1)
+		defer give()
 	}
 	return route.handle(x)
 }

@@ -2,11 +2,9 @@ package dst
 
 import (
 	"testing"
-	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
-	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 func TestOpenBug898AChangeOfDelegationFailsNoOrder(t *testing.T) {
@@ -21,21 +19,6 @@ func TestOpenBug898AChangeOfDelegationFailsNoOrder(t *testing.T) {
 			require(false, "it fails as %s", o.Failure.Reason)
 		}
 	})
-}
-
-func TestOpenBug995ASkippedStopGoesOnWhileTheTimeIsDisputed(t *testing.T) {
-	knownbug.Expect(t, 995, `it still rests`)
-	scenario(t, publicPool, func(w *world, c *modelChain) {
-		w.stores[1].skew, w.stores[2].skew = 2*time.Hour, -2*time.Hour
-		w.await("a warning", func() bool { return w.warned(wire.ClocksDisagree, "") })
-		stop := w.newOrder(c, 0)
-		stop.Trigger = priceIs(order.Lt, 0)
-		w.submit(stop)
-		w.awaitState(order.Waiting, stop)
-		for range 4 {
-			require(w.wick(c, stop), "it still rests")
-		}
-	}, guarded)
 }
 
 // A change to the code may make these seeds draw other runs. The journal names the commit at which each failed.

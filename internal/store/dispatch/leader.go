@@ -134,6 +134,7 @@ type Leader struct {
 	witnessing witnessing
 	census     census
 	counting   counting
+	diskReads  diskReads
 	// nextToInherit is the first order that may be blocked without its chain's knowing.
 	nextToInherit order.ID
 	orphans       orphanSearch
@@ -305,9 +306,7 @@ func (l *Leader) Step(now Clock) time.Duration {
 		l.tick()
 	}
 	next := min(l.lastTick+tickPeriod, l.schedule.Wake(now))
-	if l.stepCounting() {
-		next = now.Monotonic
-	}
+	next = min(next, l.stepCounting(), l.stepDiskReads())
 	for _, c := range l.chains {
 		if !l.trusted() {
 			break

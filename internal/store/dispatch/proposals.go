@@ -145,7 +145,7 @@ func (l *Leader) sendProposal() time.Duration {
 }
 
 func (l *Leader) ledgerHasWork() bool {
-	return l.ledger.HasWork(l.timerMargin().Around(l.now.Wall).Earliest)
+	return l.ledger.HasWork(l.timerMargin().Around(l.now.Wall).Earliest) || l.ledger.HasRestsToEnd(l.now.Wall, l.timerMargin())
 }
 
 func (l *Leader) sendCommand() {

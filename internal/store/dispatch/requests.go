@@ -179,7 +179,7 @@ func (l *Leader) attempts(ends []order.Slot) (hashes []common.Hash) {
 func (l *Leader) read(s *session, r *wire.Request) {
 	switch {
 	case r.Get != nil:
-		l.get(s, r)
+		l.getInTurn(s, r)
 	case r.Events != nil:
 		l.events(s, r)
 	case r.List != nil:

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/schedule"
@@ -9,10 +10,13 @@ import (
 )
 
 // What suspensions have stopped is counted by a walk over every unsigned order, of which each step does a part.
-// The requests that come meanwhile share the next walk.
+// The requests that come meanwhile share the next walk, which follows a rest, so that no reader can keep the leader walking.
 
 // countsPerOrder is how many orders are counted in the time that the scheduler needs for one.
 const countsPerOrder = 8
+
+// A rest is restsPerWalk times as long as its walk, up to longestCountRest.
+const restsPerWalk, longestCountRest = 3, 2 * time.Second
 
 type counting struct {
 	// served are the requests of this walk, and waiting those of the next.
@@ -21,6 +25,8 @@ type counting struct {
 	overview *wire.Overview
 	counts   []stoppedCount
 	next     order.ID
+	// beginsAt is when this walk began, or else when the next may.
+	beginsAt time.Duration
 }
 
 type countRequest struct {
@@ -41,11 +47,14 @@ func (l *Leader) countStopped(s *session, r *wire.Request) {
 	}
 }
 
-// stepCounting reports whether it has more to do.
-func (l *Leader) stepCounting() (more bool) {
-	k := &l.counting
+// stepCounting returns when it must next be called.
+func (l *Leader) stepCounting() time.Duration {
+	k, now := &l.counting, l.now.Monotonic
 	if len(k.served)+len(k.waiting) == 0 {
-		return false
+		return never
+	}
+	if now < k.beginsAt {
+		return k.beginsAt
 	}
 	if len(k.served) == 0 {
 		l.beginCounting()
@@ -57,7 +66,7 @@ func (l *Leader) stepCounting() (more bool) {
 			}
 		})
 		if uint64(k.next) <= l.ledger.Keys() {
-			return true
+			return now
 		}
 	}
 	for _, r := range k.served {
@@ -65,13 +74,16 @@ func (l *Leader) stepCounting() (more bool) {
 		own.Suspensions = slices.Concat(own.Suspensions, r.proposed)
 		r.from.reply(r.Request, &wire.Reply{Overview: &own})
 	}
-	*k = counting{waiting: k.waiting}
-	return len(k.waiting) > 0
+	*k = counting{waiting: k.waiting, beginsAt: now + min(restsPerWalk*(now-k.beginsAt), longestCountRest)}
+	if len(k.waiting) == 0 {
+		return never
+	}
+	return k.beginsAt
 }
 
 func (l *Leader) beginCounting() {
 	k := &l.counting
-	*k = counting{served: k.waiting, overview: l.Overview(), next: 1}
+	*k = counting{served: k.waiting, overview: l.Overview(), next: 1, beginsAt: l.now.Monotonic}
 	fill := func(views []wire.SuspensionView) {
 		for i := range views {
 			k.counts = append(k.counts, stoppedCount{l, &views[i], map[order.ID]bool{}})

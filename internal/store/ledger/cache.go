@@ -54,6 +54,16 @@ func (l *Ledger) Order(key string) *order.Order {
 	return l.order(readID(l.disk, key))
 }
 
+// InMemory reports whether Order would find a key without the disk.
+func (l *Ledger) InMemory(key string) bool {
+	for id := range l.orders.byKey.Find(keyindex.Hash(key)) {
+		if l.order(id).Spec.Key == key {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *Ledger) order(id order.ID) *order.Order {
 	if e := l.orders.byID.get(id); e != nil {
 		return e.order

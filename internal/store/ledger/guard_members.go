@@ -280,9 +280,13 @@ func (l *Ledger) restAfterSkips(o *order.Order) {
 	}
 }
 
+func lacksRest(o *order.Order) bool {
+	return o.LastCheck == nil || o.Ticket.IsZero() && o.LastCheck.Failure.Reason != order.Delayed
+}
+
 // startsAt returns when a scheduled order goes on.
 func startsAt(o *order.Order) order.Time {
-	if o.LastCheck == nil || o.Ticket.IsZero() && o.LastCheck.Failure.Reason != order.Delayed {
+	if lacksRest(o) {
 		return o.Spec.NotBefore
 	}
 	rested := o.LastCheck.RestUntil

@@ -43,6 +43,7 @@ type Ledger struct {
 
 	// These index the orders that are in memory for certain. Only reindex changes them.
 	timers     *btree.BTreeG[timer]
+	rests      rests
 	ocoSets    setIndex
 	ocoDoubts  setIndex
 	dependents dependents

@@ -152,6 +152,8 @@ func (l *Ledger) reindex(old, fresh *order.Order) {
 			l.timers.Load(is) // It is quick for the latest, as most are.
 		}
 	}
+	l.rests.keep(old, false)
+	l.rests.keep(fresh, true)
 	l.rewatch(old, fresh)
 	l.countLive(old, fresh)
 	l.dependents.changed(old, fresh)

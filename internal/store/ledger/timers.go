@@ -49,6 +49,7 @@ func (l *Ledger) defaultDeadline() order.Time {
 }
 
 func (l *Ledger) runTimers() {
+	l.endRests()
 	for range timersPerApply {
 		next, ok := l.timers.Min()
 		if !ok || next.at > l.time.Earliest || l.sweeping(holding) {
