@@ -11,6 +11,8 @@ func (h *heldLane) HasRelays() bool { return h.chain.HasRelays() }
 
 func (h *heldLane) RelayPace() float64 { return h.chain.RelayPace() }
 
+func (h *heldLane) HasSpareRelay() bool { return h.chain.HasSpareRelay() }
+
 func (h *heldLane) Relay(id uint64, raws [][]byte, again bool) {
 	h.call(quota.Send, sendTimeout, func(ctx context.Context) {
 		sent := h.chain.Relay(ctx, h.id.Signer, raws, again)

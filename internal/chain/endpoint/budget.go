@@ -90,8 +90,11 @@ func (b *Budget) Batch(most int, now time.Time) int { return max(min(most, b.Cal
 
 // OnlyRations reports whether a send that has met a rate limit only has to wait its turn.
 func (s *Set) OnlyRations(now time.Time) bool {
-	return slices.ContainsFunc(s.all, func(e *Endpoint) bool { return now.Sub(e.Budget.tookSend) < shutAfter })
+	return slices.ContainsFunc(s.all, func(e *Endpoint) bool { return e.Budget.OnlyRations(now) })
 }
+
+// OnlyRations reports whether its rate limit has lately let a transaction through.
+func (b *Budget) OnlyRations(now time.Time) bool { return now.Sub(b.tookSend) < shutAfter }
 
 // Uses returns this process's reports for a leader's pools.
 func (s *Set) Uses(now time.Time) (uses []wire.Use) {

@@ -68,6 +68,19 @@ func (r Relays) Polled(e *Endpoint, result Result, began, now time.Time) {
 // AnswersPolls reports whether its last poll had a reply, if only a refusal for its rate.
 func (e *Endpoint) AnswersPolls() bool { return e.pollEnd <= Limited }
 
+// MayOverflow reports whether what the quotas of some relays have kept back may go to the next. It waits for them if that one's failure
+// would hide that it only waits, or if that one may have acknowledged and lost it already.
+func (r Relays) MayOverflow(signer common.Address, nonces Span, tried []*Endpoint, next *Endpoint, now time.Time) bool {
+	if !next.AnswersPolls() && slices.ContainsFunc(tried, (*Endpoint).AnswersPolls) {
+		return false
+	}
+	mayBeLost := nonces.From < r.Set.routes[signer].offered || next.losesSends(now)
+	return !mayBeLost || !slices.ContainsFunc(tried, func(e *Endpoint) bool { return e.Budget.OnlyRations(now) })
+}
+
+// HasSpare reports whether one can take over from another.
+func (r Relays) HasSpare() bool { return len(r.Set.all) > 1 }
+
 // Pace returns how many sends a second the lowest of their quotas takes, or zero if none is known.
 func (r Relays) Pace() (pace float64) {
 	for _, e := range r.Set.all {

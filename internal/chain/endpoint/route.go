@@ -53,8 +53,9 @@ type route struct {
 	overtaken int
 	// probes counts the sends in a row that held no transaction.
 	probes int
-	// fled outlasts each change of home.
-	fled flight
+	// fled outlasts each change of home. So does offered, the nonce after the last that any endpoint has replied about.
+	fled    flight
+	offered order.Nonce
 	// refusedSince is zero unless no budget has had room for it since then.
 	refusedSince time.Time
 }
@@ -92,7 +93,7 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 		r = new(route)
 		s.routes[signer] = r
 	}
-	fled := r.fled
+	fled, offered := r.fled, r.offered
 	bad := func(e *Endpoint) bool { return !s.Well(e, now) || e.losesSends(now) || fled.avoids(e, now) }
 	untried := func(e *Endpoint) bool { return !slices.Contains(tried, e) }
 	bestBut := func(bar *Endpoint) *Endpoint {
@@ -146,7 +147,7 @@ func (s *Set) Route(signer common.Address, nonces Span, retry bool, tried []*End
 			*r, fled = route{home: next, mined: r.mined}, flight{e, now}
 		}
 	}
-	r.last, r.fled = e, fled
+	r.last, r.fled, r.offered = e, fled, offered
 	return e
 }
 
@@ -200,10 +201,11 @@ func (s *Set) Sent(signer common.Address, e *Endpoint, nonces Span, result Resul
 	if result != Limited {
 		e.answered = now
 	}
+	r := s.routes[signer]
 	if !nonces.empty() {
-		e.Budget.tookSend = now
+		e.Budget.tookSend, r.offered = now, max(r.offered, nonces.To)
 	}
-	switch r := s.routes[signer]; {
+	switch {
 	case r.home != e || nonces.empty():
 	case r.given.empty():
 		r.given, r.overtaken = nonces, 0

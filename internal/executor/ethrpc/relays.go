@@ -2,6 +2,7 @@ package ethrpc
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -53,6 +54,12 @@ func (c *Client) HasRelays() bool { return c.hasRelays.Load() }
 func (c *Client) RelayPace() (pace float64) {
 	c.locked(func(time.Time) { pace = c.relays.Pace() })
 	return pace
+}
+
+// HasSpareRelay reports whether one relay can take over from another.
+func (c *Client) HasSpareRelay() (has bool) {
+	c.locked(func(time.Time) { has = c.relays.HasSpare() })
+	return has
 }
 
 func (c *Client) watchRelay(e *remote) {
@@ -107,7 +114,9 @@ func (c *Client) relayTo(ctx context.Context, e *remote, signer common.Address, 
 	}
 	c.locked(func(now time.Time) {
 		send.End(sent.Classes, responded(err))
-		c.relays.Took(e.Endpoint, sent.Classes[:len(raws)], began, now)
+		if sent.Classes[0] != chain.Unanswered || !errors.Is(err, errRateLimited) || !e.Budget.OnlyRations(now) {
+			c.relays.Took(e.Endpoint, sent.Classes[:len(raws)], began, now)
+		}
 	})
 	return err
 }

@@ -37,8 +37,8 @@ func (c *Client) sendBy(ctx context.Context, set *endpoint.Set, sendTo sender, s
 		c.locked(func(now time.Time) {
 			switch e = c.remoteOf(set.Route(signer, nonces, retry, tried, now)); {
 			case e == nil:
-			case e.isRelay && sent.Withheld == len(raws) && !e.AnswersPolls() && slices.ContainsFunc(tried, (*endpoint.Endpoint).AnswersPolls):
-				e = nil // The rest waits for a sound relay's quota, which this one's failure would hide.
+			case e.isRelay && sent.Withheld == len(raws) && !c.relays.MayOverflow(signer, nonces, tried, e.Endpoint, now):
+				e = nil
 			default:
 				count = set.Allow(signer, e.Endpoint, len(raws), now)
 				copy(sent.By[len(sent.By)-len(raws):], slices.Repeat([]chain.Witness{set.Witness(e.Endpoint)}, count))

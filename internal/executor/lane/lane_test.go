@@ -158,6 +158,7 @@ func (*rig) AwaitQuota()                     {}
 func (*rig) IsQuotaAwaited() bool            { return false }
 func (*rig) SendRoom() int                   { return maxWindow }
 func (*rig) RelayPace() float64              { return 0 }
+func (*rig) HasSpareRelay() bool             { return false }
 func (*rig) HasRelays() bool                 { return false }
 func (*rig) Relay(uint64, [][]byte, bool)    { panic("the chain has no relay") }
 func (*rig) Withdraw(uint64, [][]byte)       { panic("the chain has no relay") }

@@ -16,6 +16,8 @@ type Relays interface {
 	HasRelays() bool
 	// RelayPace returns how many sends a second the lowest of their quotas takes, or zero if none is known.
 	RelayPace() float64
+	// HasSpareRelay reports whether one can take over from another.
+	HasSpareRelay() bool
 	// Relay is Send, to a relay. Only with no transactions does it ask for a pending nonce.
 	Relay(id uint64, raws [][]byte, again bool)
 	// Withdraw gives no-ops to every relay. It is always answered, through Lane.Withdrawn.

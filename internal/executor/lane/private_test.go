@@ -25,6 +25,8 @@ type privateRig struct {
 	each, spentUntil time.Duration
 	// pace is what is known of that quota.
 	pace float64
+	// spare means that it stands for two relays.
+	spare bool
 }
 
 func newPrivateRig(t *testing.T, chainID uint64) *privateRig {
@@ -132,10 +134,21 @@ func TestAnEarlierBurstGivesNoRoomBeyondARelaysQuota(t *testing.T) {
 	}
 }
 
-func TestOpenBug986ARelayThatSwallowsCallsLiftsNoBound(t *testing.T) {
+func (r *privateRig) HasSpareRelay() bool { return r.spare }
+
+// Bug 986.
+func TestARelayThatSwallowsCallsLiftsNoBound(t *testing.T) { burstBesideASwallower(t, 1) }
+
+func TestOpenBug986ABurstFitsASpareRelayWhoseQuotaIsUnknown(t *testing.T) {
 	knownbug.Expect(t, 986, "got a no-op")
+	burstBesideASwallower(t, 0)
+}
+
+// burstBesideASwallower has a sound relay that takes a call a second, and one that acknowledges all the rest.
+func burstBesideASwallower(t *testing.T, knownPace float64) {
+	t.Helper()
 	r := newPrivateRig(t, simulatedID)
-	r.pace = 1 // That of the sound relay. The other acknowledges all the rest.
+	r.pace, r.spare = knownPace, true
 	mines, began := r.mines, r.clock
 	r.mines = func(o *order.Order) bool {
 		return mines(o) && (r.public[o.Nonce] || time.Duration(o.Nonce)*time.Second <= r.clock-began)

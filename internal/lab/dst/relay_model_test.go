@@ -144,6 +144,8 @@ func (r *rpcClient) HasRelays() bool { return r.listsRelays(r.chain) }
 
 func (r *rpcClient) RelayPace() float64 { return r.relays.Pace() }
 
+func (r *rpcClient) HasSpareRelay() bool { return r.relays.HasSpare() }
+
 func (r *rpcClient) watchRelays() {
 	r.relays = endpoint.NewRelays()
 	var all []*endpoint.Endpoint
