@@ -6,13 +6,16 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/chain/endpoint"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
@@ -32,6 +35,30 @@ func TestARelayThatAnswersNullHasAcknowledgedTheCall(t *testing.T) {
 			t.Errorf("%s gives %+v", reply, sent)
 		}
 	}
+}
+
+// Bug 986. Its lanes would leave it for a relay that never refuses, as one that swallows calls does not.
+func TestARelayThatOnlyRationsIsStillWell(t *testing.T) {
+	var sends atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		if sends.Add(1) > 1 {
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		_, _ = io.WriteString(w, `{"id":1,"result":null}`)
+	}))
+	t.Cleanup(server.Close)
+	c := New(profileOf(scriptedID), nil, slog.New(slog.DiscardHandler), prometheus.NewRegistry(), func() {})
+	c.SetRelays(0, []string{server.URL})
+	relay := c.relayRemotes[0]
+	t.Cleanup(relay.closeIdle)
+	raw := must.Get(types.NewTx(&types.DynamicFeeTx{}).MarshalBinary())
+	c.Relay(t.Context(), keyless, [][]byte{raw}, false)
+	withheld := c.Relay(t.Context(), keyless, [][]byte{raw}, false).Withheld
+	c.locked(func(now time.Time) {
+		if c.relays.Review(now); withheld != 1 || !c.relays.Set.Well(relay.Endpoint, now) {
+			t.Errorf("%d wait for its quota, and it is well: %t", withheld, c.relays.Set.Well(relay.Endpoint, now))
+		}
+	})
 }
 
 // Bug 983.
