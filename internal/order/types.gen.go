@@ -2255,8 +2255,8 @@ func (z ID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.Block.Number)
@@ -2315,6 +2315,7 @@ func (z *Inclusion) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Unmarked)
 	return
 }
 
@@ -2489,6 +2490,14 @@ func (z *Inclusion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Unmarked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unmarked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2524,6 +2533,7 @@ func (z *Inclusion) Msgsize() (s int) {
 	} else {
 		s += (*packedAmount)(z.Refunded).Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 

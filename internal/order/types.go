@@ -670,6 +670,8 @@ type Inclusion struct {
 	UpdateFee *uint256.Int
 	// Refunded is the part of a carrier's value that the guard gave back, if there is any. It is set from version 7.
 	Refunded *uint256.Int
+	// Unmarked means that an outside transaction took the nonce, and had no mark of ours. It is set from version 9.
+	Unmarked bool
 }
 
 // ValueSpent returns how much of its transaction's value has left the sender.

@@ -139,6 +139,9 @@ func (b summand) order(o *order.Order) summand {
 	}
 	if in := o.Inclusion; in != nil {
 		b = append(append(b.numbers(uint64(in.Outcome)), in.Block.Hash[:]...), in.Hash[:]...)
+		if in.Unmarked {
+			b = b.numbers(1)
+		}
 	}
 	return b
 }

@@ -100,7 +100,7 @@ func splitInclusion(whole *order.Inclusion, receipt *wire.Receipt, bills []wire.
 }
 
 func memberInclusion(whole *order.Inclusion, records []wire.MemberReceipt, place int) order.Inclusion {
-	part := order.Inclusion{Block: whole.Block, Hash: whole.Hash, Outcome: whole.Outcome}
+	part := order.Inclusion{Block: whole.Block, Hash: whole.Hash, Outcome: whole.Outcome, Unmarked: whole.Unmarked}
 	if whole.Outcome != order.CallSucceeded && whole.Outcome != order.CallReverted {
 		return part
 	}

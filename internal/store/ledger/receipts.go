@@ -139,6 +139,7 @@ func (l *Ledger) consume(c *chain, u use) (outside bool) {
 	case u.attempt == nil && !l.isOwnCall(o, tx, name):
 		outside = l.recordUse(c, u, inclusion, name)
 		inclusion = order.Inclusion{Block: inclusion.Block, Hash: receipt.Hash, Outcome: order.TakenByOutsideTx}
+		inclusion.Unmarked = l.version >= tellsUnmarkedFrom && name == nil && !u.adopted
 	case !receipt.Reverted: // The order's own call has run, even if a wallet signed it again.
 		inclusion.Refunded = l.refunded(o, &inclusion, receipt)
 		ln.debit(inclusion.ValueSpent(o.Spec.Call.Value))

@@ -15,6 +15,9 @@ import (
 // sumsTriesFrom is the first version at which all of an order's tries together decide its end, its fee and what may be sent for it.
 const sumsTriesFrom = 7
 
+// tellsUnmarkedFrom is the first version that sets order.Inclusion.Unmarked.
+const tellsUnmarkedFrom = 9
+
 // sumsTries is for the rules that the leader also asks between commands.
 func (l *Ledger) sumsTries() bool { return max(l.version, l.Version()) >= sumsTriesFrom }
 
@@ -101,10 +104,11 @@ func (l *Ledger) mayTryAfterCall(o *order.Order) bool {
 	return o.MayTryAfterRevert(o.Inclusion)
 }
 
-// lostNoop reports whether a lost history's no-op took an order's nonce, or its call of another order. Neither is recorded as an outside transaction.
+// lostNoop reports whether a lost history's no-op took an order's nonce, or its call of another order. Neither is recorded as an outside
+// transaction. Nor is a wallet's no-op, but that has no mark.
 func (l *Ledger) lostNoop(o *order.Order) bool {
 	hash := o.Inclusion.Hash
-	return (l.Recovering() || l.LostHistory() != "") && hash != (common.Hash{}) && l.OutsideByHash(o.Spec.ChainID, hash) == nil
+	return (l.Recovering() || l.LostHistory() != "") && !o.Inclusion.Unmarked && hash != (common.Hash{}) && l.OutsideByHash(o.Spec.ChainID, hash) == nil
 }
 
 // barToTry returns why an order whose try is void may have no other, or nil.
