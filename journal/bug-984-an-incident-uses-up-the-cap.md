@@ -1,6 +1,6 @@
 # Bug 984: relays that mined nothing used up the treasury's cap for a day
 
-**Open, and narrowed.** An independent tester, a model, found it on real processes.
+**Open, and narrowed twice.** An independent tester, a model, found it on real processes.
 
 **How it showed.** For 100 s, relays acknowledged calls and got none mined, while 16 keys were due. `status` then said that 40 of 40 coins were paid, where none were. The keys stayed low after the relays were mended.
 
@@ -18,7 +18,10 @@ A new leader reads all of that from the ledger.
 **Cost.** After a top-up's no-op, the next waits for one more block and pays for one more transfer.
 In an incident of two hours these use up the 256 numbers within which a recovery finds a lost top-up at once.
 
-**What is left.** The first round of an incident still counts. In the tester's case that is 24 of 40 coins, and the keys now get the other 16 once the relays are mended.
-Only a wei before every round would prevent that, and each cascade's top-ups would then come a block later.
+**The first round still counted,** which in the tester's case was 24 of 40 coins. So on a private chain a wei also goes first if no call of the shard has been mined for 10 s, or a block if that is longer. A new leader has seen none.
+On a quiet private chain each round so comes a second and a block later, and pays for one more transfer. A cascade's own calls show that the relays work, so its top-ups do not wait.
 
-**Tests.** `TestOpenBug984TheFirstTopUpsOfAnIncidentLeaveTheCapWhole` shows what is left. `TestRelaysThatMineNothingDoNotUseUpTheCap` failed first, with an election and without. `TestAKeyThatMinersShunKeepsNoOtherFromItsTopUp` guards the turns.
+**What is left.** Top-ups that fall due in an incident's first 10 s count in vain, as do the first that miners shun on a public chain. No sender can know beforehand that a transfer will be mined, and signers must count it before it can be.
+Sending top-ups to the public endpoints would spare them the relays, but they are paid ahead of a cascade, and would announce it.
+
+**Tests.** `TestOpenBug984TopUpsInAnIncidentsFirstSecondsLeaveTheCapWhole` shows what is left. `TestRelaysThatMineNothingDoNotUseUpTheCap` and `TestKeysThatFallDueDuringAnIncidentOfTheRelaysLeaveTheCapWhole` failed first. `TestAKeyThatMinersShunKeepsNoOtherFromItsTopUp` guards the turns.

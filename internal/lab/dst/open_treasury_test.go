@@ -7,9 +7,10 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 )
 
-func TestOpenBug984TheFirstTopUpsOfAnIncidentLeaveTheCapWhole(t *testing.T) {
+func TestOpenBug984TopUpsInAnIncidentsFirstSecondsLeaveTheCapWhole(t *testing.T) {
 	knownbug.Expect(t, 984, `the cap has gone on top-ups that paid nothing`)
 	scenario(t, publicPool, func(w *world, c *modelChain) {
+		w.confirms(w.send(c))
 		c.setRelays(relaySwallows)
 		c.setBalance(0, 0)
 		c.setBalance(1, 0)

@@ -58,6 +58,41 @@ func TestRelaysThatMineNothingDoNotUseUpTheCap(t *testing.T) {
 	}
 }
 
+// Bug 984.
+func TestKeysThatFallDueDuringAnIncidentOfTheRelaysLeaveTheCapWhole(t *testing.T) {
+	for name, before := range map[string]func(*world, *modelChain){
+		"no call was ever mined": func(*world, *modelChain) {},
+		"none was lately":        func(w *world, c *modelChain) { w.confirms(w.send(c)); w.run(12 * time.Second) },
+		"the leader is new":      func(w *world, c *modelChain) { w.confirms(w.send(c)); w.leader().kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				before(w, c)
+				c.setRelays(relaySwallows)
+				c.setBalance(0, 0)
+				c.setBalance(1, 0)
+				w.run(time.Minute)
+				c.setRelays(relayWorks)
+				w.awaitPaid(c, 2*topUpTarget)
+			}, relays(2), withTreasury(2*topUpTarget+milli))
+		})
+	}
+}
+
+func TestAQuietPrivateChainsTopUpsTakeOneWeiFirst(t *testing.T) {
+	privateWithTreasury := func(w *world) { relays(2)(w); withTreasury(2*topUpTarget + milli)(w) }
+	for _, every := range []time.Duration{blockTime, slowBlockTime} {
+		t.Run(every.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, every, func(w *world, c *modelChain) {
+				c.setBalance(0, 0)
+				c.setBalance(1, 0)
+				w.run(4*time.Second + 4*every)
+				require(c.head.paid() >= 2*topUpTarget && len(w.checker.topUps()) == 3, "%d top-ups have paid %d", len(w.checker.topUps()), c.head.paid())
+			}, privateWithTreasury)
+		})
+	}
+}
+
 func TestAKeyThatMinersShunKeepsNoOtherFromItsTopUp(t *testing.T) {
 	scenario(t, publicPool, func(w *world, c *modelChain) {
 		c.shunned = func(tx *transaction) bool { return tx.paysKey() && tx.call.To == keyAddress(0) }

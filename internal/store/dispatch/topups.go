@@ -22,7 +22,11 @@ const (
 	topUpPatience = time.Minute
 	// longestMiss is how many top-ups in a row a lost history may have begun in vain, and still have the next found at once.
 	longestMiss = 256
+	// relaysProvenFor is how long a mined call shows that the relays work.
+	relaysProvenFor = 10 * time.Second
 )
+
+var oneWei = uint256.Int{1}
 
 // topUps are those of one chain.
 type topUps struct {
@@ -243,24 +247,38 @@ func (l *Leader) reviewTopUps(c *chainState) string {
 	ready, health := t.payer.inService() && l.payments.heard && !l.catchesUp(c), t.payer.queue.Health
 	able := ready && health == wire.Healthy
 	// Only a top-up that is signed in time can end this lane's slow_checks.
-	if now := l.signableNow(t, t.sounding(transfers)); (able || ready && health == wire.SlowChecks) && len(now) > 0 {
+	if now := l.signableNow(t, l.sounding(c, transfers)); (able || ready && health == wire.SlowChecks) && len(now) > 0 {
 		l.proposeTopUps(t, l.submitTopUps(c, now))
 	}
 	return l.whyUnpaid(c, short, len(transfers) > 0 && !able)
 }
 
-// sounding puts one wei in place of the transfers that are due, if the last top-up was not mined in time. Each counts against the cap
-// even if a no-op replaces it. The payees take turns, since miners may shun just one. See journal/bug-984-an-incident-uses-up-the-cap.md.
-func (t *topUps) sounding(transfers []order.Call) []order.Call {
-	last := t.lastMined
+// sounding puts one wei in place of the transfers that are due, if those may well not be mined. Each counts against the cap even if a
+// no-op replaces it. The payees take turns, since miners may shun just one. See journal/bug-984-an-incident-uses-up-the-cap.md.
+func (l *Leader) sounding(c *chainState, transfers []order.Call) []order.Call {
+	t, next := &c.topUps, len(transfers)-1 // Its payee waits a little longer, so that is not the poorest.
 	switch {
-	case len(transfers) == 0 || last == nil || last.Inclusion.Outcome == order.CallSucceeded || last.Failure == nil || !last.Failure.Reason.IsForTime():
+	case len(transfers) == 0 || !t.lastWasTooSlow() && !l.doubtsRelays(c):
 		return transfers
 	case slices.ContainsFunc(t.open, func(o *topUp) bool { return o.State < order.Included }):
 		return nil
+	case t.lastWasTooSlow():
+		next = slices.IndexFunc(transfers, func(call order.Call) bool { return call.To == t.lastMined.Spec.Call.To }) + 1
 	}
-	next := slices.IndexFunc(transfers, func(call order.Call) bool { return call.To == last.Spec.Call.To }) + 1
-	return []order.Call{{To: transfers[next%len(transfers)].To, Value: uint256.Int{1}}}
+	return []order.Call{{To: transfers[next%len(transfers)].To, Value: oneWei}}
+}
+
+func (t *topUps) lastWasTooSlow() bool {
+	last := t.lastMined
+	return last != nil && last.Inclusion.Outcome != order.CallSucceeded && last.Failure != nil && last.Failure.Reason.IsForTime()
+}
+
+// doubtsRelays reports whether a private chain has lately mined no call of the shard's. A wei counts for longer, or a slow
+// leader would send nothing else.
+func (l *Leader) doubtsRelays(c *chainState) bool {
+	last, mined := c.topUps.lastMined, c.progress.blocks.MinedCall
+	sounded := last != nil && last.Spec.Call.Value == oneWei && l.now.Wall < last.AcceptedAt.Add(2*topUpPatience)
+	return c.state.Private && !sounded && (mined == 0 || c.state.Cursor.Number > mined+max(uint64(relaysProvenFor/c.profile.BlockTime), 1))
 }
 
 // signableNow lets top-ups go one at a time while signatures fail, and over the nonces that were signed in vain. Each of those has a room of its own.
