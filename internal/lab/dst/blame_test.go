@@ -89,12 +89,12 @@ func TestAStopBehindAStuckCallOutlastsABlipOfItsTrigger(t *testing.T) {
 	})
 }
 
-// showThatRelaysWork sends one sound order beside each later try of a trap. Nothing else can tell that from a relay's outage, which ends no order.
+// showThatRelaysWork sends one sound order beside each try of a trap. Nothing else can tell that from a relay's outage, which ends no order.
 func (w *world) showThatRelaysWork() {
 	for _, r := range w.checker.records {
 		o := r.order()
-		if o != nil && o.State == order.Sent && len(o.Tries) > r.triesShown && o.Spec.Call.To == exchange && o.Spec.Call.Data[0] == trap {
-			r.triesShown = len(o.Tries)
+		if o != nil && o.State == order.Sent && len(o.Tries) >= r.triesShown && o.Spec.Call.To == exchange && o.Spec.Call.Data[0] == trap {
+			r.triesShown = len(o.Tries) + 1
 			w.submitPlain(w.chain(o.Spec.ChainID), 1)
 		}
 	}

@@ -102,7 +102,7 @@ func (w *world) recover(grace time.Duration) {
 		if w.now-healed >= limit+trapped && late == "" {
 			late = w.describe()
 		}
-		require(w.now-healed < limit+overtime, "stuck: no recovery within %s of healing:%s", limit+overtime, lazy(w.describe))
+		require(w.now-healed < limit+trapped+overtime, "stuck: no recovery within %s of healing:%s", limit+trapped+overtime, lazy(w.describe))
 		inEveryShard((*world).operate)(w)
 		w.run(step)
 		limit = usual + w.timeToEndFences(healedAt)

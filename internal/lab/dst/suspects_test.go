@@ -110,3 +110,30 @@ func TestWhichCallsRestAfterTheirNoop(t *testing.T) {
 		}
 	}
 }
+
+// Bug 899. One rested while the other blocked the lane, so that the queue got one batch in 25 s.
+func TestCallsThatTakeTurnsToBlockALaneLeaveItToABacklog(t *testing.T) {
+	for _, priority := range []order.Priority{order.Normal, order.Low} {
+		t.Run(priority.String(), func(t *testing.T) {
+			scenario(t, publicPool, func(w *world, c *modelChain) {
+				hopeless := []*order.Spec{w.newOrder(c, 0), w.newOrder(c, 0)}
+				for _, spec := range hopeless {
+					spec.Rearm = 20
+				}
+				c.shunOnEveryTry(hopeless...)
+				w.submit(hopeless...)
+				w.run(2 * gapLimit)
+				sound := make([]*order.Spec, 60)
+				for i := range sound {
+					sound[i] = w.newOrder(c, 0)
+					sound[i].Priority = priority
+				}
+				w.submit(sound...)
+				w.confirms(sound...)
+				tries := len(w.order(hopeless[0]).Tries)
+				require(w.until(gapLimit, func() bool { return len(w.order(hopeless[0]).Tries) > tries }), "it rests for ever")
+				c.shunned = nil
+			}, func(w *world) { w.inFlight = 4 })
+		})
+	}
+}

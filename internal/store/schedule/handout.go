@@ -524,6 +524,9 @@ func (s *Scheduler) Tick(c *Chain, now Clock) (repriced bool) {
 			s.release(ln, nil)
 		}
 		s.releaseAside(ln, nil, func(b *batch) bool { return now.Monotonic > b.reclaimAt })
+		if ln.holdsSuspect() {
+			ln.owedUntil = now.Monotonic + suspectsRest
+		}
 	}
 	s.rereadHolders(c)
 	c.reviewDeadlines(now.Wall)

@@ -66,6 +66,8 @@ type Lane struct {
 	unfed map[order.Feed]time.Duration
 	// slowUntil is the nonce after its last order that is not urgent, and suspectUntil that after its last suspect.
 	slowUntil, suspectUntil order.Nonce
+	// owedUntil is a suspect's rest after the lane last held one.
+	owedUntil time.Duration
 	// usedAt is when it last signed a call, or was chosen for a trial.
 	usedAt time.Duration
 	// movedIn is the block since which its first open slot has been that, and flowing means that the block mined the one before.

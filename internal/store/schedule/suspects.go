@@ -40,17 +40,27 @@ func (t *Ticket) isSuspect() bool { return blockedAt(t.order) != 0 }
 func (ln *Lane) holdsSuspect() bool { return ln.state.Mined < min(ln.suspectUntil, ln.state.Next) }
 
 // rests reports whether an order is a suspect that is not to block a lane yet. The scheduler's own clock bounds that, should the stores' be wrong.
+// Suspects that took turns would leave a lane no time, so it rests after another's try too while other orders are ready.
 func (s *Scheduler) rests(t *Ticket, ln *Lane) bool {
 	at := blockedAt(t.order)
-	if at == 0 || s.now.Wall >= at.Add(suspectsRest) || s.now.Monotonic >= t.checkableSince+suspectsRest {
+	if at == 0 {
 		return false
+	}
+	if s.now.Wall >= at.Add(suspectsRest) || s.now.Monotonic >= t.checkableSince+suspectsRest {
+		if at = s.now.Wall; s.now.Monotonic >= ln.owedUntil || t.chain.ready() <= 1 {
+			return false
+		}
 	}
 	hurried := t.priority() == order.Urgent || t.order.ExpiredAt(at.Add(2*suspectsRest))
 	return !hurried && (t.order.Spec.Signer != nil || !ln.isSpare())
 }
 
 func (s *Scheduler) rest(t *Ticket) {
-	s.sleep(t, nap{reason: wire.ForLane, cause: order.ByEarlierTry, until: s.now.Monotonic + min(sparePeriod, blockedAt(t.order).Add(suspectsRest).Sub(s.now.Wall))})
+	wait := sparePeriod
+	if left := blockedAt(t.order).Add(suspectsRest).Sub(s.now.Wall); left > 0 {
+		wait = min(wait, left)
+	}
+	s.sleep(t, nap{reason: wire.ForLane, cause: order.ByEarlierTry, until: s.now.Monotonic + wait})
 }
 
 // isSpare reports whether half of the lanes that any order may use would go on without this one.
