@@ -39,4 +39,4 @@ The storms then found that an empty lane is told nothing of blocks. On a chain w
 ## The judges
 
 The simulation's `auditBlame` and the audit require that an `unincludable` call stood first and was sent. The soak's judge requires that a fault shunned it. What they had excused is now true only as `delayed`, and must still be shown.
-In private storms, a client now sends one sound order beside each later try of a call that reverts only at the relay. Without one, the rule says that the order must not end.
+In private storms, a client now sends one sound order beside each try of a call that reverts only at the relay. Without one, the rule says that the order must not end.

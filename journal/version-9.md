@@ -11,6 +11,7 @@
 | Bug 891, an outage in a story | `LastRead` in a chain's record of following | A new leader knows since when triggers were unread. |
 | [Bug 1130](bug-1130-a-large-watch-loses-others-subjects.md), a full shard | Nothing | Closed subjects are forgotten early only to make room, the largest watch's oldest first. |
 | Bug 995, a rest in a dispute | Nothing | The leader's clock ends a rest after skips or delays while the time is disputed. One that is dated ahead ends at once. |
+| Bug 999, a wallet's no-op | `Inclusion.Unmarked` | A transaction without a mark is no lost history's. |
 | [Firing](firing.md) | Nothing | An operation fires at most 2,000 stops, where it fired 6,000. |
 
 No operation is new. The bounds on entries needed no version, since the leader cuts an operation before it is proposed. That is why a shard that version 8 has stopped comes back with one new store.

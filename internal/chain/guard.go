@@ -14,5 +14,5 @@ func LowCapAt(endpoint int, needs uint64) string {
 
 // RefusesRefund says what follows from a keeper's refusing what the guard returns to it.
 func RefusesRefund(keeper common.Address) string {
-	return keeper.Hex() + " has an EIP-7702 delegate that refuses the guard's refunds, so it sends no carrier. Remove the delegation, or retire the key"
+	return keeper.Hex() + " has an EIP-7702 delegate that refuses the guard's refunds, so it sends no carrier. Remove the delegation once its lane is drained, or retire the key"
 }

@@ -22,12 +22,10 @@ func TestOpenBug898AChangeOfDelegationFailsNoOrder(t *testing.T) {
 }
 
 // A change to the code may make these seeds draw other runs. The journal names the commit at which each failed.
-func TestOpenBug899MarketsAndStormsBehindRelaysPass(t *testing.T) {
+func TestOpenBug899MarketsPass(t *testing.T) {
 	knownbug.Rare(t, 899)
 	defer func(seed, count uint64) { *firstSeed, *seedCount = seed, count }(*firstSeed, *seedCount)
 	*firstSeed, *seedCount = 1, 5000
 	t.Run("plain", TestMarkets)
 	t.Run("guarded", TestGuardedMarkets)
-	*firstSeed, *seedCount = 800200, 2000
-	t.Run("private", TestPrivateSeeds)
 }
