@@ -1,7 +1,7 @@
 // A run's unnamed calls. Each is known by its content, so that a script's retry of a send meets the same order.
 import { ConflictError, NotSavedError } from "./errors.ts";
-import { handleOf, type Job, sendError } from "./job.ts";
-import { type Call, digest } from "./keys.ts";
+import { type Job, sendError } from "./job.ts";
+import { type Call, digest, handleOf } from "./keys.ts";
 import { codes, ProviderError, unknownError } from "./provider-errors.ts";
 import { type Holder, Traces } from "./traces.ts";
 import type { Turn } from "./turns.ts";

@@ -23,7 +23,7 @@ export class Job {
     this.kestrel = kestrel;
     this.keys = new Keys(kestrel, name);
     this.claim = new Claim(kestrel, this.keys);
-    this.saved = new Saved(kestrel, this.claim);
+    this.saved = new Saved(kestrel, this.keys, this.claim);
     this.orders = new Renewals(kestrel, this.keys, this.saved, this.claim);
   }
 
@@ -47,6 +47,3 @@ export function judged(order: Order): Order {
 /** Returns what an order's send throws. One that was signed shows its failure in its receipt, as a wallet's does. */
 export const sendError = (order: Order): ProviderError | undefined =>
   order.failure && !wasSigned(order) ? failureError(order.failure) : undefined;
-
-/** Every key of a call ends with its handle. */
-export const handleOf = (key: string) => key.slice(-66) as Hex;

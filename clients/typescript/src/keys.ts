@@ -6,6 +6,11 @@ import type { Address, Hex, NewOrder, Order } from "./types.ts";
 
 export type Call = Required<Pick<NewOrder, "chainId" | "to" | "data" | "value">> & Pick<NewOrder, "signer">;
 
+export type Note = "barring" | "barred";
+
+/** Every key of a call ends with its handle. */
+export const handleOf = (key: string) => key.slice(-66) as Hex;
+
 export const lower = (hex: Hex) => hex.toLowerCase() as Hex;
 
 /** Whether an order's call is known never to run. Whoever took its nonce may have made the call, and an end that is undone may change. */
@@ -65,6 +70,11 @@ export class Keys {
   /** Returns the `oco` set that these words name in this job. */
   async set(...words: unknown[]): Promise<string> {
     return (await digest(this.job, ...words)).slice(2);
+  }
+
+  /** Returns the key whose cancellation says that a run, and no client, is cancelling a step's order, or has done so. */
+  note(note: Note, key: string): string {
+    return `${this.home}${note}-${handleOf(key)}`;
   }
 
   /** Returns the saved orders of the job's calls and steps. */

@@ -2,8 +2,8 @@
 import { Calls, type Sender } from "./calls.ts";
 import type { Kestrel } from "./client.ts";
 import { Endpoint, Revert } from "./endpoint.ts";
-import { handleOf, Job } from "./job.ts";
-import { type Call, lower, neverRuns, shared } from "./keys.ts";
+import { Job } from "./job.ts";
+import { type Call, handleOf, lower, neverRuns, shared } from "./keys.ts";
 import { codes, JobHasRunError, ProviderError, providerError, shrunkError, unknownError } from "./provider-errors.ts";
 import {
   failedReceipt,

@@ -1,7 +1,7 @@
 // The provider's part in a recovery. A script has no keys to replay, so this run remembers them.
 import type { Claim } from "./claim.ts";
 import type { Kestrel } from "./client.ts";
-import { unlessUnknown } from "./keys.ts";
+import { type Keys, unlessUnknown } from "./keys.ts";
 import { unknownError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
 import { failedItsTurn } from "./turns.ts";
@@ -15,18 +15,22 @@ const replayMs = 60_000;
 /** The orders that this run has saved. Once it sees one lost, held or found by a recovery, it replays them all, with the failures that it knows. */
 export class Saved {
   readonly #kestrel: Kestrel;
+  readonly #keys: Keys;
   readonly #claim: Claim;
   readonly #orders = new Map<string, NewOrder>();
   /** Later calls may have gone in their place, so a replay must not let them run. */
   readonly #failed = new Set<string>();
+  /** Those of them that are steps, and failed with no cancellation. The one in a replay must not end their tries. */
+  readonly #retriable = new Set<string>();
   /** The keys that a recovery has found, and for which a replay has begun. */
   readonly #found = new Set<string>();
   /** The keys of the unnamed calls. They are not replayed if another run has taken the job's name since the loss. */
   readonly #unnamed = new Set<string>();
   #replayAt = 0;
 
-  constructor(kestrel: Kestrel, claim: Claim) {
+  constructor(kestrel: Kestrel, keys: Keys, claim: Claim) {
     this.#kestrel = kestrel;
+    this.#keys = keys;
     this.#claim = claim;
   }
 
@@ -47,8 +51,12 @@ export class Saved {
 
   /** Takes what the stores show under a key. */
   saw(key: string, order?: Order): void {
-    if (order && (order.failure || failedItsTurn(order))) this.#failed.add(key);
-    if (order?.outcome === "succeeded") this.#failed.delete(key);
+    if (order && (order.failure || failedItsTurn(order))) {
+      this.#failed.add(key);
+      const isLast = order.failure?.reason === "cancelled" || order.failure?.reason === "superseded";
+      if (!isLast && key.startsWith(`${this.#keys.home}step-`)) this.#retriable.add(key);
+    }
+    if (order?.outcome === "succeeded") for (const keys of [this.#failed, this.#retriable]) keys.delete(key);
     const showsLoss = !order || order.held || (order.adoptedBy && !this.#found.has(key));
     if (!this.#orders.has(key) || !showsLoss || performance.now() < this.#replayAt) return;
     if (order?.adoptedBy) this.#found.add(key);
@@ -87,6 +95,8 @@ export class Saved {
     if (!(await this.#claim.save())) for (const key of this.#unnamed) this.#orders.delete(key);
     const failed = [...this.#failed];
     const options = { signal: AbortSignal.timeout(replayMs) };
+    for (const note of ["barring", "barred"] as const)
+      await Promise.all([...this.#retriable].map((key) => this.#kestrel.cancel(this.#keys.note(note, key), options)));
     const results = await this.#kestrel.replay({ orders: [...this.#orders.values()], cancelled: [], failed }, options);
     // One that is no longer allowed would stay lost, and its wait would never end.
     const refused = results.filter(({ error }) => error?.refused);

@@ -1,8 +1,8 @@
 // A step is one call with a name. Its tries have keys that any run can derive, and share an `oco` set, so it has at most one effect.
 import { Revert } from "./endpoint.ts";
 import { ConflictError, KestrelError } from "./errors.ts";
-import { handleOf, type Job, judged, sendError } from "./job.ts";
-import { type Call, digest } from "./keys.ts";
+import { type Job, judged, sendError } from "./job.ts";
+import { type Call, digest, handleOf, type Note } from "./keys.ts";
 import { codes, ProviderError, StepFailedError, unknownError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
 import type { Told } from "./told.ts";
@@ -52,8 +52,6 @@ function normal(name: string): string {
   const spaced = name.normalize("NFC").trim().replace(/\s+/g, " ");
   return spaced.replace(/(?<![a-z\d])0x[\da-f]+(?![a-z\d])/gi, (hex) => hex.toLowerCase());
 }
-
-type Note = "barring" | "barred";
 
 export class Step {
   readonly #job: Job;
@@ -121,7 +119,7 @@ export class Step {
   /** Whether the step gets no try after this one, however many it has left: another of its set has won, or somebody has cancelled its call. */
   async #isLastTry({ key, failure, unknownKey }: Order): Promise<boolean> {
     if (failure?.reason !== "cancelled" || unknownKey) return failure?.reason === "superseded";
-    const has = (note: Note) => this.#job.saved.read(this.#keyOfNote(note, key));
+    const has = (note: Note) => this.#job.saved.read(this.#job.keys.note(note, key));
     if (!(await has("barring"))) return true;
     // That run may have died before its cancellation, which is then somebody else's.
     for (const end = performance.now() + barredWithinMs; performance.now() < end; await pause(pollMs))
@@ -134,12 +132,8 @@ export class Step {
     const { kestrel, keys, saved } = this.#job;
     const found = await saved.read(key);
     if (found) return found;
-    await kestrel.cancel(this.#keyOfNote("barring", key));
-    return keys.bar(key, () => kestrel.cancel(this.#keyOfNote("barred", key)));
-  }
-
-  #keyOfNote(note: Note, key: string): string {
-    return `${this.#job.keys.home}${note}-${handleOf(key)}`;
+    await kestrel.cancel(keys.note("barring", key));
+    return keys.bar(key, () => kestrel.cancel(keys.note("barred", key)));
   }
 
   /** Runs the function, and returns what the key then holds. If nothing has been saved, and no outage can explain that, it is a failure. */

@@ -5,7 +5,7 @@ import { spawn } from "node:child_process";
 import { mkdir, rm } from "node:fs/promises";
 import { join } from "node:path";
 import { before, test } from "node:test";
-import { type Hex, hexToBytes, keccak256, toHex } from "viem";
+import { encodeFunctionData, type Hex, hexToBytes, keccak256, toHex } from "viem";
 import { type Eip1193Provider, JobHasRunError, Kestrel, type KestrelProvider, StepFailedError } from "../src/index.ts";
 import { pause } from "../src/time.ts";
 import { type Desk, type From, newDesk, setPrice, views } from "./desk.ts";
@@ -128,14 +128,26 @@ const cli = (...args: string[]) => run(dev.binary, args, cluster);
 const keyFile = ["--key-file", join(dev.dir, "backup.key")];
 
 const held = await newDesk(pausedChain);
+const lapsed = await newDesk(chain);
+const lapsing = lapsed.run(kestrel, signer);
+const priceIs = {
+  to: chain.perps,
+  data: encodeFunctionData({ abi: views, functionName: "price", args: [6n] }),
+  op: "eq",
+  value: 77n,
+} as const;
+const lapse = (tries: number) => lapsing.step("a", lapsed.buy("a"), { tries, preconditions: [priceIs] });
 
-// The backup holds one open step of a run that has died, and nothing later.
+// The backup holds one open step of a run that has died, one that fails just afterwards, and nothing later.
 before(async () => {
   await setPrice(chain, market, limit);
   await kestrel.setChain(pausedChain.chain_id, { mode: "paused" });
   const { client, died } = mortal(3);
   void held.run(client, signer).step("a", held.buy("first run"));
   await died;
+  await cli("suspend", "add", "lapsed", "--chain", `${chain.chain_id}`, "--prefix", lapsed.job, "--ahead");
+  const failed = assert.rejects(lapse(1), StepFailedError);
+  await until("the step", async () => (await kestrel.list(lapsed.job, { state: "queued" }).next()).value);
   const target = join(dev.dir, "backups");
   await mkdir(target);
   await cli("backup", "init", "--target", target, ...keyFile);
@@ -143,6 +155,8 @@ before(async () => {
   await until("a backup", () => cli("backup", "verify", ...keyFile).catch(() => false)).finally(() =>
     backup.kill("SIGKILL"),
   );
+  await cli("suspend", "lift", "lapsed", "--release");
+  await failed;
 });
 
 const jobs: { plan: Plan; desk: Desk; cut: number }[] = [];
@@ -213,6 +227,12 @@ test("a restore doubles nothing", { timeout: 600_000 }, async (t) => {
   await t.test("a rerun frees a dead run's held step", async () => {
     await held.run(kestrel, signer).step("a", fail);
     assert.deepEqual(await held.trades(kestrel), ["first run"]);
+  });
+  await t.test("a step whose failure is replayed can have more tries", async () => {
+    await setPrice(chain, 6n, priceIs.value);
+    await cli("suspend", "lift", "lapsed", "--release");
+    await lapse(2);
+    assert.deepEqual(await lapsed.trades(kestrel), ["a"]);
   });
   await t.test("a step whose failed tries are lost has still succeeded", async () => {
     for (const send of [retried.buy("again"), fail])
