@@ -77,15 +77,17 @@ func (s *server) events(x *exchange) *client.Problem {
 	ctx, done := s.whileServing(x)
 	defer done()
 
-	if refusal := s.fixPositions(ctx, at, s.shardsWith(prefix)); refusal != nil {
+	wanted := s.shardsWith(prefix)
+	if refusal := s.fixPositions(ctx, at, wanted); refusal != nil {
 		return refusal
 	}
 	pages := make(chan eventPage)
 	for _, shard := range s.Store.Shards {
 		after := at[shard.Number]
 		followers.Go(func() {
-			defer done()
-			follow(ctx, shard, after, pages)
+			if follow(ctx, shard, after, pages); slices.Contains(wanted, shard) {
+				done()
+			}
 		})
 	}
 	x.writer.Header().Set("X-Accel-Buffering", "no")
@@ -96,6 +98,7 @@ func (s *server) events(x *exchange) *client.Problem {
 
 // fixPositions runs before a reply starts, so that whatever the client does next is in the stream. A silent shard keeps its
 // position, and hides no other's events. That fails only if it is wanted from now, or no wanted shard answers.
+// A shard that is not wanted is followed only so that the cursor serves a wider prefix too, and its losses end nothing.
 func (s *server) fixPositions(ctx context.Context, at cursor, wanted []*storeclient.Shard) *client.Problem {
 	needed := func(shard *storeclient.Shard) bool {
 		return slices.Contains(wanted, shard) && (len(wanted) == 1 || at[shard.Number] == wire.Latest)
@@ -113,7 +116,7 @@ func (s *server) fixPositions(ctx context.Context, at cursor, wanted []*storecli
 		}
 		return refusal
 	})
-	for _, shard := range s.Store.Shards {
+	for _, shard := range wanted {
 		if refusal := refusals[shard.Number]; refusal != nil && (needed(shard) || !mustWait(refusal.Status)) {
 			return refusal
 		}

@@ -135,6 +135,39 @@ func TestStreamEndsWhenItCannotGoOn(t *testing.T) {
 	}
 }
 
+// Bug 1010.
+func TestATagsStreamOutlastsTheLossOfAnotherShardsEvents(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	log := &eventLog{}
+	log.last.Store(6)
+	tag := "{a}"
+	own := r.deps.Store.Owner(tag).Number
+	var lost atomic.Bool
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if shard != own && lost.Load() {
+			return &wire.Reply{Problem: wire.Gone}
+		}
+		reply := log.answer(shard, request)
+		for i := range reply.Events {
+			reply.Events[i].Key = map[bool]string{true: tag}[shard == own]
+		}
+		return reply
+	})
+	_, open := r.openStream("?prefix="+url.QueryEscape(tag), "")
+	lost.Store(true)
+	nextLine(open, ": keep-alive")
+	from := cursor{6, 6}.encode("test")
+	_, resumed := r.openStream("?prefix="+url.QueryEscape(tag), from)
+	log.last.Store(7)
+	for _, stream := range []*bufio.Reader{open, resumed} {
+		if event := as[client.Event](t, reply{body: []byte(nextLine(stream, "data: "))}); event.Revision != 7 {
+			t.Errorf("got %+v", event)
+		}
+	}
+	r.expect("GET /v1/events?cursor="+from, "", 410, client.CodeCursorGone)
+}
+
 func TestAShardThatIsDownHidesOnlyItsOwnEvents(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
