@@ -74,8 +74,8 @@ func (l *Leader) noteReadings(c *chainState, seen *wire.Observation, firing []wi
 		u.readSince = nil
 	}
 	if seen.At.Number != u.readIn {
-		silence, blocks := now-u.readAt, time.Duration(seen.At.Number-min(u.readIn, seen.At.Number))
-		if u.doubted = !u.doubted && gap == 0 && silence > c.longestRead() && silence-blocks*c.profile.BlockTime > c.profile.BlockTime; !u.doubted {
+		silence, explained := now-u.readAt, time.Duration(seen.At.Number-min(u.readIn, seen.At.Number))*c.profile.BlockTime
+		if u.doubted = !u.doubted && gap == 0 && silence > c.longestRead() && silence-explained > c.profile.BlockTime; !u.doubted {
 			u.readIn, u.readAt = seen.At.Number, now
 		}
 	}
