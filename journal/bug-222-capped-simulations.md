@@ -37,4 +37,4 @@ The ladder had been mended three times, and each time a finer case failed. It is
 
 **Tests.** The expected failure is now a case of `TestARunThatANodeHasCutShortNeitherFailsNorSignsAMember`. The five tests of the ladder went with it, since they asked for trades behind a cap.
 
-**What is left.** For a plain order, a cap that is only just above `max_gas` can still take the price of a run's access list from it.
+**What was left** is [bug 1009](bug-1009-a-cap-just-over-max-gas.md).

@@ -146,6 +146,14 @@ func (d *decoder) runs(result *fastjson.Value, s *chain.Series) (runs []chain.Ru
 	return runs
 }
 
+// neededGas is what a node must give a call for a series to count. An ample run needs its ballast's on top.
+func neededGas(s *chain.Series) uint64 {
+	if s.Ample && s.AllGas != 0 {
+		return max(s.AllGas, ballastFor(&s.Calls[0], s).gas)
+	}
+	return s.AllGas
+}
+
 // echo requires the call of termsEcho to have found what the series asked for. A node cuts a call's gas to its own cap in silence.
 func (d *decoder) echo(call *fastjson.Value, s *chain.Series) {
 	returned, used := d.bytes(call.Get("returnData")), d.uint64(call.Get("gasUsed"))
@@ -158,7 +166,7 @@ func (d *decoder) echo(call *fastjson.Value, s *chain.Series) {
 	switch {
 	case s.BaseFee != 0 && common.Hash(returned) == common.Hash{}:
 		d.err = errNoBaseFee
-	case given < s.AllGas && !atChainsCap:
+	case given < neededGas(s) && !atChainsCap:
 		d.err = errGasCut
 	}
 }

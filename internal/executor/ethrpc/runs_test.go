@@ -16,6 +16,7 @@ import (
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
 	"github.com/kestrel-perps/kestrel/internal/executor/check"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -179,6 +180,25 @@ func TestARunShowsNothingIfItsNodeIgnoresTheBallast(t *testing.T) {
 			t.Errorf("with %d gas used, the run is %+v", used, run)
 		}
 	}
+}
+
+// keepsTheLastOfItsGas has a node cut every call to a cap, which leaves too little for a run's ballast.
+func keepsTheLastOfItsGas(t *testing.T, gasCap string) {
+	n := gethBehind(t, `"gas":"0x1(0(0[1-9a-f]|[1-9a-f].)|[1-9a-f]..)[0-9a-f]{3}"`, `"gas":"`+gasCap+`"`)
+	const size = 16_000
+	if limit, all := n.limitFor(t, gatedAt, gatedData(params.MaxTxGas-130_000-16*size, size)); limit != all {
+		t.Errorf("a call that works only with the last of %d gas gets %d", all, limit)
+	}
+}
+
+// Bug 1009.
+func TestANodeWhoseCapIsJustOverMaxGasShowsNoLimit(t *testing.T) {
+	keepsTheLastOfItsGas(t, "0x1006000")
+}
+
+func TestOpenBug1009ANodeWhoseCapIsThatOfATransactionShowsNoLimit(t *testing.T) {
+	knownbug.Expect(t, 1009, "only with the last of")
+	keepsTheLastOfItsGas(t, "0x1000000")
 }
 
 // Bug 222. go-ethereum does this under --rpc.gascap.

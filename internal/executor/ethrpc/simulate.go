@@ -18,13 +18,13 @@ var termsEcho = common.FromHex("5a6020524860005260406000f3")
 
 var (
 	errNoBaseFee = errors.New("the RPC endpoint shows a base fee of zero in eth_simulateV1")
-	errGasCut    = errors.New("the RPC endpoint gives a call of eth_simulateV1 less gas than max_gas")
+	errGasCut    = errors.New("the RPC endpoint gives a call of eth_simulateV1 less gas than max_gas and the price of its access list")
 )
 
 // series keeps its calls out of the next block. While anvil adds that block it answers for its parent from its
 // state, in which work that a contract does once a block is already done. That block only shows which base fee and how much gas a call finds.
 func (r *request) series(s *chain.Series, at order.BlockRef, validated bool) {
-	echoGas := max(s.AllGas, 1_000_000)
+	echoGas := max(neededGas(s), 1_000_000)
 	r.method("eth_simulateV1").text(`{"validation":` + strconv.FormatBool(validated) + `,"blockStateCalls":[`)
 	for i := range uint64(len(s.Calls) + 1) {
 		if i > 0 {
@@ -40,7 +40,7 @@ func (r *request) series(s *chain.Series, at order.BlockRef, validated bool) {
 		r.text(`},"stateOverrides":{`).hex(call.From[:]).text(`:{"balance":` + ampleFunds + "}")
 		if i == 0 {
 			r.text(",").hex(contracts.LensAddress[:]).text(`:{"code":`).hex(termsEcho).text(`}},"calls":[`)
-			r.call(&chain.Query{From: call.From, Call: order.Call{To: contracts.LensAddress}, Gas: min(cmp.Or(s.BlockGas, echoGas), echoGas), Price: call.Price})
+			r.call(&chain.Query{From: call.From, Call: order.Call{To: contracts.LensAddress}, Gas: min(max(cmp.Or(s.BlockGas, echoGas), ballastFor(&call, s).gas), echoGas), Price: call.Price})
 		} else {
 			r.text(`},"calls":[`).weighted(call, s)
 		}
