@@ -625,6 +625,9 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1004](bug-1004-a-late-request-without-a-position.md) | A pause or a suspension without a position acts if it arrives late |
 | [1005](bug-1005-an-outage-on-a-quiet-chain.md) | A story misses an outage on a chain that makes few blocks |
 | [1006](bug-1006-a-resting-order-escapes-a-lift.md) | An order that rested after skips escaped `lift --cancel` |
+| [1008](bug-1008-a-replay-ends-a-steps-tries.md) | The provider's replay made a failed step impossible to retry |
+| [1009](bug-1009-a-cap-just-over-max-gas.md) | A cap just over `max_gas` hides a call's need of the last gas |
+| [1010](bug-1010-a-tags-stream-and-another-shard.md) | A tag's stream got 410 when another shard was restored |
 | [1020](bug-1020-a-firing-on-a-starved-host.md) | A large firing deposed a leader whose host was short of CPU |
 | [1021](bug-1021-witnesses-in-line-for-the-lock.md) | Beside a large book, a new leader resigned just after its election |
 | [1022](bug-1022-reads-of-ended-orders.md) | Many reads of ended orders at once deposed a starved leader |
