@@ -37,9 +37,9 @@ A changed simulation draws other runs, so an old seed that passes now would sett
 | One endpoint's low balance lapses a carrier. | Not run. Since [bug 235](bug-235-balance-on-one-endpoints-word.md), the stores take no such balance. |
 | A lost no-op ends an order with `rearm: 0`. | Reproduced: [bug 298](bug-298-lost-noop-as-nonce-taken.md). |
 | An order shows a revision that did not run. | Reproduced: [bug 230](bug-230-failed-though-a-try-ran.md). |
-| Two conflicting submissions of one revision share a mark. | Not settled. |
+| Two conflicting submissions of one revision share a mark. | Reproduced: [bug 1011](bug-1011-two-contents-share-a-mark.md). |
 | Sound calls and stops end as `unincludable`, in the soaks and behind a stuck call. | Reproduced: [bug 232](bug-232-sound-calls-unincludable.md), [bug 246](bug-246-blip-behind-a-stuck-call.md). |
-| A capped simulation confirms an order with no trade, also under the guard or in a bump. | Reproduced: [bug 222](bug-222-capped-simulations.md). A call that needs the last 32nd of `max_gas` is not settled. |
+| A capped simulation confirms an order with no trade, also under the guard or in a bump. | Reproduced: [bug 222](bug-222-capped-simulations.md). A call that needs the last 32nd of `max_gas` is [bug 1009](bug-1009-a-cap-just-over-max-gas.md). |
 | A source's bad bytes fail sound orders. | Refuted by the runs of [bug 247](bug-247-source-without-update.md): 40 of 40 confirm. |
 | A top-up runs, and is never confirmed. | Reproduced: [bug 211](bug-211-leader-without-the-chain.md). |
 | A new treasury key renews the cap. | Reproduced: [bug 240](bug-240-empty-signer-renews-the-cap.md). |

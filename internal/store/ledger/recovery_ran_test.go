@@ -8,6 +8,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -115,6 +116,16 @@ func TestEqualSlicesGetTheirOwnTransactionsWheneverTheyAreReplayed(t *testing.T)
 			})
 		}
 	}
+}
+
+func TestOpenBug1011TermsThatALostHistoryRefusedAreRefusedAgain(t *testing.T) {
+	knownbug.Expect(t, 1011, "submit a: status")
+	runMarked(t, func(r *rig) {
+		r.restore()
+		r.ranLost(spec("a"))
+		r.fenceAndResume()
+		r.submit(spec("a", stopAtFive), wire.Conflict)
+	})
 }
 
 func TestEqualOrdersAfterDifferentPrerequisitesGetTheirOwnTransactions(t *testing.T) {
