@@ -628,10 +628,12 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1008](bug-1008-a-replay-ends-a-steps-tries.md) | The provider's replay made a failed step impossible to retry |
 | [1009](bug-1009-a-cap-just-over-max-gas.md) | A cap just over `max_gas` hides a call's need of the last gas |
 | [1010](bug-1010-a-tags-stream-and-another-shard.md) | A tag's stream got 410 when another shard was restored |
+| [1011](bug-1011-two-contents-share-a-mark.md) | After a restore, terms that were refused pass for the ones that ran |
 | [1020](bug-1020-a-firing-on-a-starved-host.md) | A large firing deposed a leader whose host was short of CPU |
 | [1021](bug-1021-witnesses-in-line-for-the-lock.md) | Beside a large book, a new leader resigned just after its election |
 | [1022](bug-1022-reads-of-ended-orders.md) | Many reads of ended orders at once deposed a starved leader |
 | [1030](bug-1030-a-recovery-that-begins-under-load.md) | A recovery that began under load stopped every store |
 | [1060](bug-1060-a-dispute-blinds-the-sweep.md) | While two endpoints were in dispute, the sweep read nothing |
 | [1080](bug-1080-distance-taken-for-a-queue.md) | After the loss of a region, a guarded cascade drained at a sixth of its rate |
+| [1120](bug-1120-one-reader-loads-a-shard.md) | One token's reads held up everybody's listings, and loaded the leader |
 | [1130](bug-1130-a-large-watch-loses-others-subjects.md) | Beside a large watch, every watch silently lost owed subjects |
