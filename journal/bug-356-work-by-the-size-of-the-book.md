@@ -27,8 +27,16 @@ A sweep still begins by copying its list, which is eight bytes an order.
 
 ## Read, and left
 
-These are in the ledger, where a part for each entry would change an entry's effect. They are **open**, and none was measured. `TestOpenBug356AReadingVisitsNoStopThatRestsAfterItsCheck` shows the third.
+These are in the ledger, where a part for each entry would change an entry's effect. They are **open**. `TestOpenBug356AReadingVisitsNoStopThatRestsAfterItsCheck` shows the third.
 
 - A block with an outside transaction scans the open orders once, as does such news from another shard, and the reorg of a final block. Those are beyond the fault model.
 - Each change of a prerequisite's block marks all its dependents, which happens a few times in its life. Their reviews are bounded.
 - A reading visits the stops that rest after a failed check. Only those whose trigger was false in a check of the last 5 s do, since [blocked stops](blocked-stops.md) are out of the index.
+
+Each was timed three times by itself, as CPU time on a busy host, with orders that were made in memory.
+
+| Walk | Orders | Time | What a fix needs, not built |
+|---|---|---|---|
+| An outside transaction | 1,000,000 open | 170 to 210 ms | An index of open orders by their calls, which every order would pay for. One that is built on first use would spare only the later blocks. |
+| Marking dependents | 100,000 of one order | 18 to 20 ms | Marks by prerequisite, which changes the order of the reviews, and so needs a version. |
+| A reading | 100,000 just sent back to rest | 9 to 12 ms | An index by both the check's block and its time, since either ends the rest. From version 8 only a reading of that block or an older one meets them. |
