@@ -11,6 +11,6 @@
 
 The last row loosens a judge, and it alone decides these two records: blocks with room had left those carriers out.
 
-**What is left.** A new leader does not know which carriers were mined before its term. And a carrier that every endpoint acknowledges and drops still looks like one that is too large, since some sequencers do just that.
+**What is left.** A new leader does not know which carriers were mined before its term. And a carrier that every endpoint acknowledges and drops still looks like one that is too large, since some sequencers do just that. [Bug 906](bug-906-an-early-noop-with-no-cause.md) took up both.
 
 **Seeds 164 and 180 of the guarded markets** were suspected too, and are not halving's. In both the base fee stays above the ceiling for 70 s, and the first no-ops come 37 to 40 s after it rose. That is [bug 385](bug-385-a-price-between-the-ceilings.md). Of the 27 seeds in 300 that fail, 24 have that fault, two a halt and one a paused leader.

@@ -1,6 +1,6 @@
 # Bug 906: a carrier got a no-op, though it was not stuck and no member was stopped
 
-**Found by** an independent tester, a model, once, in `TestScenarios/mixed-guarded` on 22 shared cores. Its record was not kept. **Narrowed, and still open.**
+**Found by** an independent tester, a model, once, in `TestScenarios/mixed-guarded` on 22 shared cores. Its record was not kept. **Fixed.**
 
 **Not seen again in that scenario.** Its seed passed about 35 runs on three busy cores. Three more failed only because the host starved them, with no such no-op. But two of ten longer runs with other seeds failed with the same words, and both were traced.
 
@@ -13,18 +13,31 @@
 
 The scenario's own seed draws no such fault. One of its runs did have the leader call a carrier too large, after miners had passed it over by chance for 2.5 s, and a block had already taken it. So the first sighting is likely to be this rule too, but that is not shown.
 
-**What is mended.** The manual gives blocks 3 s to ignore a carrier. They were counted from its signature, and so took in its wait behind others. They now run from when it stood first. `TestACarriersTimeToBeCalledTooLargeRunsFromWhenItStandsFirst` fails without that.
-The simulation's judge now counts only the blocks that came after a node had the carrier. It found nothing more in 1,500 guarded storms.
+**Cause.** For 3 s, a size that is too large looks just like a tip that is too low, a send that endpoints drop, or miners that pause. The leader took it for the size at once. The same guess then taught a false limit: with one key, 5 s of empty blocks ended batching for a minute.
 
-**What is left.** For 3 s a tip that is too low looks just like a size that is too large.
+## Fix
 
-| Tried | Outcome |
+| Rule | Why |
+|---|---|
+| The time runs from when the carrier stood first. | It took in the wait behind others. |
+| On a chain that has shown no limit, the no-op waits 10 s, and until two blocks have seen the first raise. | The lane's raises and resends mend the other causes meanwhile. |
+| It waits only 3 s once the chain has shown one: halves were mined, or a misfit's no-op was mined at once. | That is the evidence that was missing. |
+| An order in a hurry ends the 10 s, once two blocks have left the carrier out at twice the tip that endpoints suggest. | [Bug 505's](bug-505-only-small-transactions-are-mined.md) slices expire in 20 s. |
+| A misfit teaches nothing if blocks leave out its no-op too. | That has next to no size. |
+| A limit that was just learnt clears no lane for two blocks. | A misfit that was only unlucky is mined then, and refutes it. Its own lesson used to give it a no-op first. |
+| A carrier counts as mined before when the leader sees a reorg undo it. | A new leader had not seen it mined. |
+
+**What it costs.** On a chain that does have a limit, with every lane blocked and no order in a hurry, the first no-op comes after 10 s and not 3. With 12 s blocks the lane's own no-op comes first, and that one counts against `rearm`. No order ends by it, since a last try rides alone.
+
+**What no sender can mend.** With every lane blocked, nothing else of ours can be mined, so only a raise or a no-op can ask the chain. A trouble that outlasts the wait still gets that no-op, at no cost in tries. If it ends in the very block that takes the no-op, it teaches a limit for 30 s.
+
+| Tried or weighed | Outcome |
 |---|---|
 | Fourteen other troubles at a carrier's signature: pauses, elections, hung reads and sends, slow nodes, reorgs | None gave an early no-op in the simulation. |
-| Wait until the lane's raises have ended | Not built. From the usual tip to the ceiling is a dozen doublings, and [bug 505's](bug-505-only-small-transactions-are-mined.md) slices expire in 20 s. |
+| 10 s for orders in a hurry too | Built. With one key and a limit of one member, 20 s slices expired. |
+| Raise to the ceiling within 3 s | Not built. After a pause, a carrier would pay hundreds of times its fee. |
+| No early no-op without evidence | Not built. With every lane blocked none can come, and stops would wait 25 s for each halving. |
 | Ask for a cheaper transaction of others in those blocks | Not built. The follower leaves bids out of a block that is nearly empty, and an empty one shows nothing. |
-| Let the audit ask only for room, as the manual does | Not done. It would follow a failing run, and would hide a no-op that a better rule could spare. |
+| Let the audit ask only for room | Not done. Both judges are now stricter: they require the 3 s too. |
 
-**Left to try.** Give the first carrier's no-op only the least raise, and clear those behind it only if that is mined at once.
-
-**Test.** `TestOpenBug906ACarrierThatOnlyTipsTooLittleGetsNoEarlyNoop`.
+**Tests.** `TestACarrierThatOnlyTipsTooLittleGetsNoEarlyNoop`, `TestACarrierInAHurryIsRaisedBeforeItIsCalledTooLarge`, `TestABriefTroubleCostsNoCarrierANoop`, `TestATroubleThatKeepsOutTheNoopTooTeachesNoSize` and `TestANewLeaderKnowsThatAReorgHasUndoneACarrier` each fail without the fix. `TestASizeIsLearntForOrdersThatDoNotExpire` bounds the cost.

@@ -25,7 +25,7 @@ Those no-ops need version 8, and their reason is `delayed`, so they cost no try.
 | Count a block that does not come as a skip | The first build did, and a seed of `TestPrivateGuardedSeeds` gave a no-op to a carrier that only tipped too little, on a chain without empty blocks. So such a chain shows no limit while it is idle. |
 | Wait 4 s for the no-op | Tried first. An unknown error takes 2 s more to count as a skip, and two halvings on one lane then came close to 20 s. |
 
-**What it does not do.** Each halving takes about 5 s. With one key, errors in unknown words, and a chain that takes no carrier of even two members, later orders need a third round, and some of 20 s expired. That case is left out of the test. With four keys, or with silence in place of the error, all confirm.
+**What it did not do.** Each halving takes about 5 s. With one key, errors in unknown words, and a chain that takes no carrier of even two members, later orders needed a third round, and some of 20 s expired. That was [bug 1100](bug-1100-a-third-round-of-halving.md). And 3 s proved too little evidence for the first no-op, which is [bug 906](bug-906-an-early-noop-with-no-cause.md).
 
 **Judges.** The simulation and the audit required 25 s before any such no-op. They now also allow one for a carrier of several members, with the reason `delayed`, if two blocks have lately left out such a carrier: itself, or one ahead of it. The audit's test plants two violations of that.
 

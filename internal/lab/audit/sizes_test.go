@@ -14,9 +14,10 @@ func TestOnlyAShunnedCarrierOfSeveralMayBeGivenUpForItsSize(t *testing.T) {
 		givenUpIn   uint64
 		unexplained int
 	}{
-		"two members, left out of three blocks": {[]string{"a", "b"}, 13, 0},
-		"two members, left out of one":          {[]string{"a", "b"}, 11, 1},
-		"one member, left out of three":         {[]string{"a"}, 13, 1},
+		"two members, left out for 3 s":      {[]string{"a", "b"}, 22, 0},
+		"two members, left out for 1 s":      {[]string{"a", "b"}, 14, 1},
+		"two members, left out of one block": {[]string{"a", "b"}, 11, 1},
+		"one member, left out for 3 s":       {[]string{"a"}, 22, 1},
 	} {
 		w := new(world)
 		var members []*fakeOrder
@@ -39,7 +40,7 @@ func TestOnlyAShunnedCarrierOfSeveralMayBeGivenUpForItsSize(t *testing.T) {
 
 // Bug 616.
 func TestANoopForACarriersSizeMayLoseItsRace(t *testing.T) {
-	for givenUpIn, unexplained := range map[uint64]int{13: 0, 11: 1} {
+	for givenUpIn, unexplained := range map[uint64]int{22: 0, 14: 1, 11: 1} {
 		w := new(world)
 		members := []*fakeOrder{w.accept("a", 10, mayTryAgain), w.accept("b", 10, mayTryAgain)}
 		whole := w.carry(10, members...)

@@ -17,6 +17,8 @@ const (
 	leastDeadline = 38 * time.Second
 	// leastAheadOfFence is that time for a call that was open at a restart of the whole cluster.
 	leastAheadOfFence = 5 * time.Second
+	// leastIgnored is that time for a carrier that may be too large.
+	leastIgnored = 3 * time.Second
 	// journalLag is how long after its signature an attempt may be dated.
 	journalLag = 500 * time.Millisecond
 	// leastShunned is how many blocks must leave a call out, or nodes reject it. Anything may be skipped once.
@@ -102,7 +104,7 @@ func (s *story) mayBeTooLarge(signed, by int64) bool {
 				from = max(from, b.made)
 			}
 		}
-		if from < until && s.chain.hopeless(sent, s.chain.Ceiling, from, until) {
+		if from < until && time.Duration(by-from)+journalLag >= leastIgnored && s.chain.hopeless(sent, s.chain.Ceiling, from, until) {
 			return true
 		}
 	}

@@ -33,21 +33,23 @@ func (k *checker) mayBeTooLarge(c *modelChain, o *order.Order) bool {
 	return false
 }
 
-// latelyIgnored reports whether two blocks have left out a call that stood first in its lane, and one within a minute had the gas for it.
+// latelyIgnored reports whether two blocks have left out a call that has stood first in its lane for 3 s, and one within a minute had the gas for it.
 func (c *modelChain) latelyIgnored(o *order.Order) bool {
-	skips, hadRoom := 0, false
+	skips, hadRoom, stoodFrom := 0, false, c.w.signatureAt(o.Attempts[0].Signature[:]).proposed
 	c.since(o, func(b *block) bool {
 		hadIt := slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool {
 			tx := c.transactions[a.Hash]
 			return tx != nil && tx.arrived < b.minedAt
 		})
 		if hadIt && b.nonces[keyOf(o.Signer)] == o.Nonce {
-			skips++
+			if skips++; skips == 1 {
+				stoodFrom = max(stoodFrom, b.parent.minedAt)
+			}
 			hadRoom = hadRoom || b.GasUsed+o.Spec.GasLimit <= b.GasLimit && c.w.now-b.minedAt < time.Minute
 		}
 		return false
 	})
-	return skips >= 2 && hadRoom
+	return skips >= 2 && hadRoom && c.w.now-stoodFrom >= 3*time.Second
 }
 
 // roomy lets a lane take a whole burst.
@@ -102,9 +104,6 @@ func TestOrdersDoNotExpireOnAChainThatTakesOnlySmallCarriers(t *testing.T) {
 	for limit, over := range limits {
 		for how, show := range shows {
 			for _, keys := range []int{1, maxKeys} {
-				if limit == "lone members" && how == "refused" && keys == 1 {
-					continue // Three refusals in a row on one lane take over 20 s. See journal/halving.md.
-				}
 				t.Run(fmt.Sprint(limit, "/", how, "/", keys, " keys"), func(t *testing.T) {
 					pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
 						w.confirms(w.send(c))

@@ -34,6 +34,7 @@ func (l *Leader) Absorb(outcomes []ledger.Outcome, changes []ledger.Change, now 
 			c.symptoms.count(change, now.Monotonic)
 			c.progress.note(change.New)
 			c.book.note(change)
+			c.queue.FollowCarrier(change.Old, change.New)
 			c.blocked().Changed(change.Old, change.New)
 		}
 		if left := l.chainLeft(change); left != nil {

@@ -12,8 +12,13 @@ import (
 // A carrier that is too large for its chain would block its lane for 25 s, and many orders expire sooner. So it gets its no-op once
 // its halves have been mined, or if they have no other way to be. That costs its members no try. See journal/halving.md.
 
-// clearAfter is how long blocks must have ignored a carrier before it gets a no-op, while no half of it has been mined.
-const clearAfter = 3 * time.Second
+const (
+	// clearAfter is how long blocks must have ignored a carrier before it gets a no-op.
+	clearAfter = 3 * time.Second
+	// A low tip, a dropped send and a pause of the miners look the same at first. So on a chain that has shown no limit, the lane has
+	// mendsWithin for its raises and resends, unless an order is in a hurry. See journal/bug-906-an-early-noop-with-no-cause.md.
+	mendsWithin = 10 * time.Second
+)
 
 // reviewSizes notes the carriers that blocks ignore, and clears their lanes where that cannot wait.
 func (l *Leader) reviewSizes(c *chainState) {
@@ -32,13 +37,39 @@ func (l *Leader) reviewSizes(c *chainState) {
 			continue
 		}
 		c.queue.NoteMisfit(carrier, now)
-		stood := min(l.now.Wall.Sub(carrier.Attempts[0].At), ln.queue.SinceMove(now))
-		hadItsTime := min(time.Duration(blocks)*c.profile.BlockTime, stood) >= clearAfter // Blocks may come in a burst.
-		if blocks >= leftAfterBlocks && (c.queue.KnownTooLarge(carrier, now) || hadItsTime && (!hasWay || l.holdsBack(ln))) {
+		if l.hadItsTime(ln, carrier, blocks) && (!hasWay || c.queue.KnownTooLarge(carrier, now) || l.holdsBack(ln)) {
 			l.clear(ln, carrier)
 			hasWay = true
 		}
 	}
+}
+
+// hadItsTime reports whether so many blocks have ignored a lane's first carrier for long enough that its size is to be tested.
+func (l *Leader) hadItsTime(ln *laneState, carrier *order.Order, blocks int) bool {
+	c, now := ln.chain, l.now.Monotonic
+	// Blocks may come in a burst.
+	ignored := min(time.Duration(blocks)*c.profile.BlockTime, l.now.Wall.Sub(carrier.Attempts[0].At), ln.queue.SinceMove(now))
+	switch {
+	case ignored < clearAfter || blocks < leftAfterBlocks:
+		return false
+	case c.queue.MindsSizes(now):
+		return true
+	case blocks < int(c.profile.InclusionBlocks)+leftAfterBlocks: // Its first raise has not had its blocks.
+		return false
+	}
+	return ignored >= mendsWithin || !c.queue.IsCatchingUpWithTips(carrier, leftAfterBlocks) && l.holdsUpAHurry(ln)
+}
+
+// holdsUpAHurry reports whether an order in a lane, or in its chain's queue, is in a hurry. One that would expire before any half
+// could be mined has nothing to gain.
+func (l *Leader) holdsUpAHurry(ln *laneState) bool {
+	from, to := l.now.Wall.Add(clearAfter), l.now.Wall.Add(ln.chain.queue.HurryWithin())
+	for o := range l.unmined(ln) {
+		if l.ledger.ExpiresBetween(o, from, to) {
+			return true
+		}
+	}
+	return ln.chain.queue.ExpiresBetween(from, to)
 }
 
 // clear asks for the no-ops of a lane's first carrier, and of those behind it that would block it next.
@@ -69,7 +100,7 @@ func (l *Leader) firstOpen(ln *laneState) *order.Order {
 // ignoredIn returns the carrier, or nil, that blocks a lane for no cause that is known, and how many blocks have skipped it.
 // A lane is also stuck while it waits for quota, but its holder counts no skips then.
 func (l *Leader) ignoredIn(ln *laneState) (carrier *order.Order, blocks int) {
-	if ln.queue.Health != wire.Stuck {
+	if !ln.isBlocked() {
 		return nil, 0
 	}
 	first, stall := l.firstOpen(ln), l.ledger.Stall(ln.id)
@@ -83,9 +114,14 @@ func (l *Leader) ignoredIn(ln *laneState) (carrier *order.Order, blocks int) {
 	return first, blocks
 }
 
+// isBlocked reports whether a lane's first slot may be what holds it up. A holder blames its endpoints if they refuse that in unknown words.
+func (ln *laneState) isBlocked() bool {
+	return ln.queue.Health == wire.Stuck || ln.queue.Health == wire.ChainUnreachable
+}
+
 // isClearing reports whether a stuck lane's first carrier is getting its no-op.
 func (l *Leader) isClearing(ln *laneState) bool {
-	if ln.queue.Health != wire.Stuck {
+	if !ln.isBlocked() {
 		return false
 	}
 	first := l.firstOpen(ln)

@@ -35,3 +35,15 @@ func (l *Ledger) HoldsBack(carrier *order.Order) bool {
 		return e != nil && waitsFor(e.order, carrier) && e.order.Failure == nil && !l.mayLeave(e.order, carrier)
 	})
 }
+
+// ExpiresBetween reports whether the order in an unmined slot, or a member that waits for it, is wanted and has a deadline within a span.
+func (l *Ledger) ExpiresBetween(o *order.Order, from, to order.Time) bool {
+	expires := func(o *order.Order) bool { return o.Failure == nil && from <= o.Deadline && o.Deadline < to }
+	if !o.IsCarrier() {
+		return expires(o)
+	}
+	return slices.ContainsFunc(o.Manifest.Members, func(m order.Member) bool {
+		e := l.orders.byID.get(m.Order)
+		return e != nil && waitsFor(e.order, o) && expires(e.order)
+	})
+}

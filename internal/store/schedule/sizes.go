@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,10 +16,13 @@ import (
 // gets mined, which one that no miner takes never does. See journal/halving.md.
 
 const (
-	// A misfit counts for misfitLasts, or for misfitBlocks if that is longer. Its members may have to be parted twice.
+	// A misfit counts for misfitLasts after a block last left it out, or for misfitBlocks if that is longer. Its members may have to be
+	// parted twice.
 	misfitLasts, misfitBlocks = 15 * time.Second, 6
 	// sizeStep is how long a new limit holds, and how long it then takes for each doubling.
 	sizeStep = 30 * time.Second
+	// topRung is the most members of a carrier that feels its way up.
+	topRung = 64
 	// reviewPeriod is how often the unmined carriers are looked at.
 	reviewPeriod = 100 * time.Millisecond
 )
@@ -48,9 +52,13 @@ type sizes struct {
 	// width is the limit on a carrier's gas limit.
 	width   halving.Limit
 	misfits []misfit
+	// learntIn is the block in which a limit last fell.
+	learntIn uint64
+	// rung, unless zero, is the most members of the next carrier.
+	rung int
 	// noted has each lane's last misfit, which counts only once.
 	noted map[common.Address]order.ID
-	// minedTo has, for each lane, one past the last carrier that any block has taken.
+	// minedTo has, for each lane, one past the last carrier that a reorg has undone.
 	minedTo map[common.Address]order.Nonce
 	// reviewAt is when the unmined carriers are next looked at.
 	reviewAt time.Duration
@@ -65,6 +73,8 @@ type misfit struct {
 	tip uint64
 	// unmined are its members that no smaller carrier has brought into a block yet.
 	unmined map[order.ID]bool
+	// replaced means that blocks took its no-op as soon as they could.
+	replaced bool
 }
 
 func newSizes() sizes {
@@ -98,7 +108,6 @@ func (s *sizes) most(now time.Duration) size {
 // mined takes a carrier that a block has taken. If that is a misfit, its own size refutes it.
 func (s *sizes) mined(carrier *order.Order, now time.Duration) {
 	members, mined := carrier.Manifest.Members, sizeOf(carrier)
-	s.minedTo[carrier.Signer] = max(s.minedTo[carrier.Signer], carrier.Nonce+1)
 	for m := range s.limits {
 		s.limits[m].Passed(mined[m], now)
 	}
@@ -117,10 +126,81 @@ func (s *sizes) mined(carrier *order.Order, now time.Duration) {
 			return false
 		}
 		for m := range s.limits {
-			s.limits[m].Halve(f.size[m], f.since, now)
+			if s.limits[m].Halve(f.size[m], f.since, now) {
+				s.learntIn = carrier.Inclusion.Block.Number
+			}
 		}
 		return true
 	})
+}
+
+// FollowCarrier takes a change of any order, and looks for a carrier that a reorg has undone, or whose no-op a block has taken.
+func (c *Chain) FollowCarrier(old, o *order.Order) {
+	switch s := &c.carrying.sizes; {
+	case old == nil || !o.IsCarrier():
+	case old.Inclusion != nil && o.Inclusion == nil && old.Inclusion.Outcome == order.CallSucceeded:
+		s.minedTo[o.Signer] = max(s.minedTo[o.Signer], o.Nonce+1)
+	case old.Inclusion == nil && o.Inclusion != nil && o.Inclusion.Outcome == order.NoopMined:
+		c.noopMined(o)
+	}
+}
+
+// noopMined takes a carrier whose no-op a block has taken. That has next to no size, so if blocks left it out too, size was not their reason.
+func (c *Chain) noopMined(carrier *order.Order) {
+	s := &c.carrying.sizes
+	i := slices.IndexFunc(s.misfits, func(f misfit) bool { return f.id == carrier.ID })
+	if i < 0 {
+		return
+	}
+	wasLeftOut := func(a order.Attempt) bool {
+		return a.Kind == order.Noop && (a.Hash != carrier.Inclusion.Hash || carrier.Inclusion.Block.Number > a.Checked.Number+c.trialBlocks())
+	}
+	if slices.ContainsFunc(carrier.Attempts, wasLeftOut) {
+		s.misfits = slices.Delete(s.misfits, i, i+1)
+	} else {
+		s.misfits[i].replaced, s.rung = true, 1
+	}
+}
+
+// seats returns how many members the next carrier may have. After a misfit's no-op they are one, two, four and so on, so that blocks show
+// the limit in one round, however low it is.
+func (s *sizes) seats() int {
+	seats := cmp.Or(s.rung, halving.None)
+	if s.rung *= 2; s.rung > topRung {
+		s.rung = 0
+	}
+	return seats
+}
+
+// MindsSizes reports whether the chain has lately taken something small where it ignored a carrier: its halves, or its no-op.
+func (c *Chain) MindsSizes(now time.Duration) bool {
+	s := &c.carrying.sizes
+	isLimited := s.learnt(now) != size{halving.None, halving.None}
+	return isLimited && c.limitStands() || slices.ContainsFunc(s.misfits, func(f misfit) bool { return f.replaced && now < f.until })
+}
+
+// limitStands reports whether the misfit that taught the limit has had its blocks to be mined after all, as one is that was only unlucky.
+func (c *Chain) limitStands() bool {
+	return c.state.Cursor.Number >= c.carrying.sizes.learntIn+c.trialBlocks()
+}
+
+// IsCatchingUpWithTips reports whether a call is being raised, and so many blocks have yet to see it at twice what endpoints suggest.
+func (c *Chain) IsCatchingUpWithTips(o *order.Order, blocks uint64) bool {
+	return len(o.Attempts) > 1 && !slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool {
+		return a.Fees.Tip/2 >= c.offer.heard && a.Checked.Number+blocks <= c.state.Cursor.Number
+	})
+}
+
+// HurryWithin returns how near its deadline an order is in a hurry.
+func (c *Chain) HurryWithin() time.Duration { return timeToRaise(c.profile) }
+
+// ExpiresBetween reports whether a ready order has a deadline within a span.
+func (c *Chain) ExpiresBetween(from, to order.Time) (found bool) {
+	c.deadlines.Ascend(deadline{at: from}, func(d deadline) bool {
+		found = d.at < to
+		return false
+	})
+	return found
 }
 
 // WasMined reports whether a carrier is unmined only since a reorg. It is then missing from the pools, whatever its size.
@@ -144,15 +224,15 @@ func (ln *Lane) SinceMove(now time.Duration) time.Duration { return now - ln.mov
 
 // NoteMisfit takes a carrier of several members, which blocks that had room for it have left out.
 func (c *Chain) NoteMisfit(carrier *order.Order, now time.Duration) {
-	s := &c.carrying.sizes
+	s, until := &c.carrying.sizes, now+max(misfitLasts, misfitBlocks*c.profile.BlockTime)
 	if i := slices.IndexFunc(s.misfits, func(f misfit) bool { return f.id == carrier.ID }); i >= 0 {
-		s.misfits[i].tip = c.ignoredTip(carrier)
+		s.misfits[i].tip, s.misfits[i].until = c.ignoredTip(carrier), until
 	}
 	if s.noted[carrier.Signer] == carrier.ID {
 		return
 	}
 	s.noted[carrier.Signer] = carrier.ID
-	f := misfit{size: sizeOf(carrier), since: now, until: now + max(misfitLasts, misfitBlocks*c.profile.BlockTime), unmined: map[order.ID]bool{}}
+	f := misfit{size: sizeOf(carrier), since: now, until: until, unmined: map[order.ID]bool{}}
 	f.id, f.tip = carrier.ID, c.ignoredTip(carrier)
 	for i := range carrier.Manifest.Members {
 		f.unmined[carrier.Manifest.Members[i].Order] = true
@@ -181,7 +261,7 @@ func (c *Chain) SizesDue(now time.Duration) bool {
 
 // KnownTooLarge reports whether a carrier is well over a limit that the chain has shown.
 func (c *Chain) KnownTooLarge(carrier *order.Order, now time.Duration) bool {
-	return sizeOf(carrier).wellOver(c.carrying.sizes.learnt(now))
+	return sizeOf(carrier).wellOver(c.carrying.sizes.learnt(now)) && c.limitStands()
 }
 
 // MayBeTooLarge is KnownTooLarge, but takes every misfit to show a limit.
