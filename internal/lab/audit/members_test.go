@@ -154,8 +154,10 @@ func TestCarriers(t *testing.T) {
 	}
 	spent := func(maxFee int64) func(*world) {
 		return func(w *world) {
-			o := w.accept("a", 10, func(q *client.Request) { q.Once, q.MaxFee = false, client.Int(maxFee) })
-			w.carry(10, o).run(11, skipped)
+			o := w.accept("a", 10, func(q *client.Request) { q.Once, q.GasLimit, q.MaxFee = false, 200_000, client.Int(maxFee) })
+			c := w.carry(10, o)
+			c.Members[0].Call.Gas = 200_000
+			c.encode().run(11, skipped)
 			o.leave().become(client.Failed, "fee_limit", moment(11+finalAfter, 5))
 		}
 	}
@@ -175,6 +177,7 @@ func TestCarriers(t *testing.T) {
 
 		"a skip spends its max_fee": {rule{}, spent(fakeGas*fakePrice + 1)},
 		"or is only said to":        {falseReason, spent(1e18)},
+		"with one try's gas left":   {falseReason, spent((fakeGas + 400_000) * fakePrice)},
 
 		"both run":                   {rule{}, falsified(func(*fakeOrder, *fakeCarrier) {})},
 		"a skip is followed at once": {rule{}, func(w *world) { retried(w) }},

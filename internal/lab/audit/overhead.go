@@ -30,7 +30,8 @@ func (j *judge) checkWholeCost(s *story) {
 	}
 }
 
-// overhead returns as much as the manual lets another try need beside its call, at a price: the guard's gas, and what a member and its updates have used.
+// overhead returns as much as the manual lets another try need beside its call, at a price: the guard's gas, what its updates
+// have used, and what it has used itself if it has conditions.
 func (s *story) overhead(price uint64) (wei uint64) {
 	const guardsGas, eachUpdatesSlack = 90_000, 50_000
 	for _, try := range s.allTries() {
@@ -38,7 +39,10 @@ func (s *story) overhead(price uint64) (wei uint64) {
 		if !own || !try.isMember() {
 			continue
 		}
-		gas := guardsGas + s.spec.GasLimit + try.last.Seat.GasUsed
+		gas := uint64(guardsGas)
+		if len(s.spec.Trigger)+len(s.spec.Preconditions)+len(s.spec.Postconditions) > 0 {
+			gas += try.last.Seat.GasUsed
+		}
 		for _, update := range r.updates {
 			gas += update.GasUsed + eachUpdatesSlack
 		}

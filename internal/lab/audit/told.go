@@ -46,9 +46,17 @@ func (j *judge) checkTold(s *story) {
 	// A block that is dated before its transaction is timed by when it was seen. A reorg may have been seen late.
 	mayBeLate := stamped+second < s.last.Attempts[0].SignedAt || len(chain.lanes[s.last.Signer].undone[s.last.Nonce]) > 0
 	tooEarly, tooLate := t.IncludedAt < min(b.made, stamped)-slack-int64(time.Millisecond), t.IncludedAt > stamped+second+slack && !mayBeLate
-	if (tooEarly || tooLate) && !j.faultBetween(chain.ID, min(b.made, t.IncludedAt), max(b.made, t.IncludedAt)) {
+	if (tooEarly || tooLate) && !j.mayHaveMisled(chain.ID, min(b.made, t.IncludedAt), max(b.made, t.IncludedAt)) {
 		j.violate(untrueStory, s.key, "it says that it was included at %s, and block %d was made at %s", clock(t.IncludedAt), b.number, clock(b.made))
 	}
+}
+
+// mayHaveMisled reports whether an endpoint or a store's clock was at fault between two times, or so shortly before that another fault
+// can have held up its word.
+func (j *judge) mayHaveMisled(chainID uint64, from, until int64) bool {
+	return j.faultBetween(chainID, from, until) && slices.ContainsFunc(j.Faults, func(f Fault) bool {
+		return (f.Lags || f.Misdates) && f.strikes(chainID) && f.Start.UnixNano() <= until && f.End.Add(GapLimit).UnixNano() > from
+	})
 }
 
 func (j *judge) checkFiring(s *story, t *told) {
@@ -57,7 +65,7 @@ func (j *judge) checkFiring(s *story, t *told) {
 		j.violate(untrueStory, s.key, "it says that it fired on %s, which does not meet its trigger", t.FiredValue)
 		return
 	}
-	if j.faultBetween(chain.ID, t.DueAt-int64(chain.MaxHeadAge), t.DueAt) {
+	if j.mayHaveMisled(chain.ID, t.DueAt-int64(chain.MaxHeadAge), t.DueAt) {
 		return
 	}
 	gave := func(at place) bool {

@@ -24,10 +24,8 @@ func TestAStoryIsHeldAgainstTheChain(t *testing.T) {
 		"a late inclusion":         shift(2 * time.Second),
 		"an early inclusion":       shift(-2 * time.Second),
 	} {
-		w := new(world)
-		if name == "a value that cannot fire" { // No fault explains that.
-			w.faults = []Fault{{Start: moment(1, 0), End: moment(crashBlock+1, 0)}}
-		}
+		// A node's death explains none of these, and an endpoint's fault no value that cannot fire.
+		w := &world{faults: []Fault{{Start: moment(1, 0), End: moment(crashBlock+20, 0), Lags: name == "a value that cannot fire"}}}
 		o := w.accept("stop", 10, func(r *client.Request) { r.Preconditions, r.Trigger = nil, new(priceIs(client.Lte, 2000)) })
 		w.sign(o, original, crashBlock)
 		o.mine(crashBlock+1, client.Confirmed, "")
