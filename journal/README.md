@@ -37,7 +37,7 @@ These ten explain most of the design. Read [the architecture](../docs/architectu
 | The rules of version 7 | [Finish what is signed first](finish-first.md), [which tries are charged](blame.md), [an order is the sum of its tries](the-sum-of-tries.md), [one story on every route](routes-compared.md), [one endpoint's word](one-endpoints-word.md), [the provider against a wallet](provider-against-a-wallet.md), [the judges without their excuses](judges-without-excuses.md), [their second reading](judges-read-again.md), [the wall clock](wall-clock.md), [its second reading](wall-clock-read-again.md), [the mixes of faults](mixes.md), [how much a full chain takes](uptake.md), [where a charged call goes](suspects.md), [bumps beside slow endpoints](bumps-beside-slow-endpoints.md), [every wait ends](every-wait-ends.md), [no block from before the order](blocks-since-an-order.md), [the fence after a restart](restart-fence.md), [fuzzing the ledger](odd-logs.md), [promises that the manual contradicted](promises-settled.md), [the testers and the cost](version-7-checks.md), [a rule for reruns](rerun-rule.md) |
 | Checks of version 7 | [The caveats of version 6's manual](caveats.md), [CI on a busy host](ci-on-a-busy-host.md), [a fence within its lane's means](fence-within-means.md), [the judges, read a third time](judges-read-a-third-time.md) and [a fourth](judges-read-a-fourth-time.md), [what Kestrel assumes of providers, checked](providers-checked.md), [suspicions and their verdicts](suspicions.md), [the audit's rule for a stop that has unfired](unfired-stops-in-the-audit.md), [urgent orders through faults, and bugs 204 and 205](urgent-orders-through-faults.md) |
 | Version 8 | [Its formats](version-8.md), [watches in the ledger](watches-in-the-ledger.md), [suspensions](suspensions.md), [an order's story](an-orders-story.md), [changes through the page](page-that-acts.md), [watching a chain](watching-a-chain.md), [watches in a cascade](watches-in-a-cascade.md), [a job runs once](job-runs-once.md), [a used key does not start unasked](used-keys.md), [what the guard requires](guard-requirements.md), [the second guard, since deleted](second-guard.md), [a cascade bound by its providers' gas](provider-gas.md), [where a check's gas goes](gas-of-a-check.md), [a venue's word that it reverts without gas](declared-reverts.md), [halving what is refused or ignored](halving.md), [one member's trouble](one-members-trouble.md), [pacing carriers](pacing-carriers.md), [faults at the peak](faults-at-the-peak.md), [after an outage](after-an-outage.md), [learnt quotas](learnt-quotas.md), [blocked stops](blocked-stops.md), [benchmarks of orders as users send them](honest-benchmarks.md), [its judges, read by another](judges-read-for-version-8.md), [the cascade's figures](cascade-figures.md), [CI side by side](ci-side-by-side.md), [tests that failed by timing](racy-tests.md), [its promises, checked from outside](version-8-promises.md), [what has been checked](version-8-checks.md) |
-| Version 9 | [Its formats](version-9.md), [its figures](version-9-figures.md), [where its time goes](where-the-time-goes-in-version-9.md), [a lift rests on no check](a-lift-rests-on-no-check.md), [one run until a trade](one-run-until-a-trade.md), [changes that repeat or skip trades](changes-that-repeat-or-skip.md) |
+| Version 9 | [Its formats](version-9.md), [its figures](version-9-figures.md), [where its time goes](where-the-time-goes-in-version-9.md), [a lift rests on no check](a-lift-rests-on-no-check.md), [one run until a trade](one-run-until-a-trade.md), [changes that repeat or skip trades](changes-that-repeat-or-skip.md), [its judges, read by another](judges-read-for-version-9.md) |
 | Version 9's speed | [Plain orders' batches](plain-batches.md), [firing](firing.md), [the leader at 30,000 orders a second](leader-at-30000.md), [a mark for each batch](a-mark-for-each-batch.md), [why a check keeps its four runs](four-runs.md), [dealing checks by their gas](dealing-by-gas.md), [the ends of blocks](ends-of-blocks.md), [`R7` on quick blocks](r7-on-quick-blocks.md), [lapsed calls in a reorg](lapses-in-a-reorg.md), [three regions](three-regions.md) |
 | The code | [The tree, its layers, and invariants in types](tree.md), [the store's layers](store-layers.md), [the product's size at version 4](size.md) and [at version 6](version-6-size.md) |
 | Measuring | [The first release's figures](first-release-figures.md), [those of version 3](version-3-figures.md), [of version 4](version-4-figures.md) and [of version 5](version-5-figures.md), [those of version 6's release](release-6-figures.md), [those of version 8's](version-8-figures.md), [those of the other interfaces](interface-figures.md), [whether it is slower than version 3](no-worse-than-before.md), [the baseline](baseline.md), [real conditions](real-conditions.md), [Aave behind quotas](published-behind-quotas.md), [the other cases before the release](release-6-survey.md), [version 6 under them](guard-figures.md), [a cascade on a full chain](full-chain-figures.md), [what distrust costs](cost-of-distrust.md), [the roofline](roofline.md), [where the time goes](where-the-time-goes.md), [the benchmark's rig](benchmark-rig.md), [a cluster on one machine](local-cluster.md) |

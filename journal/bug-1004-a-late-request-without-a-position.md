@@ -12,4 +12,6 @@
 | Refuse one for a while after a lift | That is when an operator who lifted too soon needs it, and a copy can be later than any such time. |
 | Drop a request whose connection has closed | A proxy keeps it open, and an executor can be paused just after it has looked. |
 
+A second reader, a model, found that this shows no impossibility. Refusing every such request closes the bug and breaks no guarantee, as changes of watches and a recovery's last steps show. It would break the released emergency call, so the bug stays by choice.
+
 **Test.** `TestOpenBug1004ADelayedRequestWithNoPositionDoesNotUndoALift` is expected to fail.
