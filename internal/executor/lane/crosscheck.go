@@ -205,7 +205,9 @@ func (l *Lane) weigh(s *openSlot, result *check.Result, excuse *order.Failure, h
 		detail = fmt.Sprintf("the call reverts from %s, which signed it, and not from another address", l.state.ID.Signer)
 	}
 	graceUntil := s.failures.Since + stopGrace
-	s.Fail(detail, graceUntil)
+	if s.Fail(detail, graceUntil); standing != evidence.Senders {
+		s.ExpectVerdict(graceUntil)
+	}
 	switch {
 	case standing == evidence.Own && s.Order.Spec.Trigger != nil && l.now < graceUntil:
 	case standing == evidence.Own:

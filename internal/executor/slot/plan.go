@@ -132,6 +132,8 @@ func (l *Line) hadTurn(v *View) bool {
 		return false // It may be an outage, and a no-op would end its order.
 	case s.AwaitedTag && !l.isLastTurn(s, v): // The lane that it waits for is cleared first.
 		return false
+	case l.awaitsVerdict(v):
+		return false
 	}
 	hadChance := l.Standing == Skipped && (!l.debt.overdue || l.debt.isNoop) && (l.passes > s.passes || s.Complaint == chain.Doubtful)
 	mayOfferMore := s.canRaise(v) && !s.Ignored && (s.underpriced(v) || l.belowFloor(s, v) || l.needsOtherBytes(s, v))

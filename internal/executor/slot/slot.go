@@ -96,6 +96,8 @@ type Slot struct {
 	// AwaitedTag means that its check has failed while an earlier call of its tag was not mined.
 	AwaitedTag bool
 
+	// verdictBy, unless zero, is when the failed checks that bar it will have counted against it, if they go on.
+	verdictBy time.Duration
 	// verdict is what Barred was when two endpoints last showed its trigger false.
 	verdict    *order.Failure
 	unanswered unanswered
