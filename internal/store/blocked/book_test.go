@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
 	"github.com/holiman/uint256"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
@@ -31,8 +32,8 @@ type rig struct {
 	// echoes makes them revert in sifts alone, just as they do below their price.
 	echoes bool
 	// refuses, unless nil, says which addresses may not call.
-	refuses        func(place int) bool
-	looksAtKeyLast bool
+	refuses                     func(place int) bool
+	looksAtKeyLast, namesSender bool
 	// Each order takes stopTime of a sift.
 	stopTime time.Duration
 	orders   []*order.Order
@@ -44,8 +45,11 @@ type rig struct {
 
 func newRig() *rig {
 	pace := Pace{Now: time.Second, LastSigner: func(*order.Spec) int { return AnySender }, Bytes: 1 << 20}
+	pace.Sender = func(_ *order.Spec, place int) (from, guard common.Address) { return addressAt(place), guard }
 	return &rig{Book: New(), pace: pace, values: map[uint32]int64{}, wokenAt: map[order.ID]time.Duration{}}
 }
+
+func addressAt(place int) common.Address { return common.Address{0xab, byte(place)} }
 
 func word(n int64) uint256.Int {
 	high := uint64(n >> 63)
@@ -107,6 +111,9 @@ func (r *rig) answer(f *Sift) *wire.Sifted {
 		}
 		if r.refuses != nil && r.refuses(from) && (!r.looksAtKeyLast || found.Outcome == wire.SiftPasses) {
 			found.Outcome, found.Failure = wire.SiftReverts, order.Failure{Reason: order.SimulationReverted, RevertData: "role"}
+			if r.namesSender {
+				found.Failure.RevertData = fmt.Sprintf("\x08\xc3\x79\xa0account %#x is missing role", addressAt(from))
+			}
 		}
 		answer.Orders = append(answer.Orders, found)
 	}

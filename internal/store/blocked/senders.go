@@ -2,7 +2,10 @@ package blocked
 
 import (
 	"slices"
+	"strings"
 	"time"
+
+	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
@@ -31,6 +34,7 @@ type senders struct {
 type poll struct {
 	stop  *stop
 	found []wire.Sifting
+	from  []common.Address
 	// senders is how many there are, and signer the place of the last that has signed for the function, or AnySender.
 	senders, signer int
 }
@@ -60,6 +64,8 @@ func (b *Book) fillPoll(f *Sift, pace Pace) {
 	call.Trigger, call.Preconditions = nil, nil
 	p.senders, p.signer = pace.Senders, pace.LastSigner(call)
 	for from := len(p.found); from < p.senders && f.load.HasRoom(); from++ {
+		address, _ := pace.Sender(call, from)
+		p.from = append(p.from[:from], address)
 		f.addOrder(p.stop, call, from)
 	}
 }
@@ -102,11 +108,12 @@ func (p *poll) grouped() (groups [][]int, seen []string) {
 	}
 	places := map[ending]int{}
 	for from := range p.found {
-		end := ending{p.found[from].Outcome, p.found[from].Failure.Manner()}
+		manner := p.found[from].Failure.Manner()
+		end := ending{p.found[from].Outcome, without(p.from[from], manner)}
 		if _, met := places[end]; !met {
-			places[end], groups, seen = len(groups), append(groups, nil), append(seen, end.manner)
+			places[end], groups = len(groups), append(groups, nil)
 		}
-		groups[places[end]] = append(groups[places[end]], from)
+		groups[places[end]], seen = append(groups[places[end]], from), append(seen, manner)
 	}
 	weight := func(group []int) int {
 		if slices.Contains(group, p.signer) {
@@ -116,6 +123,12 @@ func (p *poll) grouped() (groups [][]int, seen []string) {
 	}
 	slices.SortStableFunc(groups, func(a, b []int) int { return weight(b) - weight(a) })
 	return groups, seen
+}
+
+// without makes alike the refusals that spell out their sender, as OpenZeppelin's did.
+func without(sender common.Address, manner string) string {
+	digits := sender.Hex()[len("0x"):]
+	return strings.NewReplacer(digits, "", strings.ToLower(digits), "").Replace(manner)
 }
 
 // sendersOf returns up to so many from which a stop is rehearsed in a turn. If that is too few, the groups take turns too.

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -42,6 +44,8 @@ type Pace struct {
 	CallTime time.Duration
 	// Senders is how many addresses the chain has.
 	Senders int
+	// Sender returns the one at a place.
+	Sender func(spec *order.Spec, place int) (from, guard common.Address)
 	// LastSigner returns the place of the one that has last signed a call of an order's function, or AnySender.
 	LastSigner func(*order.Spec) int
 	// Bytes is the size past which a sift takes no more.

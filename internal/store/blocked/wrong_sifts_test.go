@@ -191,6 +191,24 @@ func TestStopsAreCountedByTheRevertOfAKeyThatMayCall(t *testing.T) {
 	}
 }
 
+// Bug 1133.
+func TestRefusalsThatNameTheirSendersCostOneRehearsal(t *testing.T) {
+	r := newRig()
+	r.pace.Senders, r.refuses, r.namesSender, r.checkAt = 16, func(from int) bool { return from%4 != 3 }, true, time.Hour
+	stop := r.block("t", 100)
+	r.run(20 * time.Second)
+	for range 30 * time.Second / step {
+		r.run(step)
+		if slices.ContainsFunc(r.pending, func(f *Sift) bool { return len(f.Orders) > 2 }) {
+			t.Fatal("it is rehearsed from several addresses that are refused")
+		}
+	}
+	r.values[0] = 100
+	if r.run(blockTime + time.Second); r.wokenAt[stop.ID] == 0 {
+		t.Error("it is still blocked")
+	}
+}
+
 func TestNoSiftGrowsWithTheKeys(t *testing.T) {
 	r := newRig()
 	r.pace.Senders, r.refuses, r.checkAt = 64, func(from int) bool { return from != 63 }, time.Hour

@@ -85,7 +85,7 @@ func (l *Leader) stepSifts(c *chainState) {
 	}
 	pace := blocked.Pace{
 		Now: l.now.Monotonic, Block: c.state.Cursor.Number, OrdersWait: c.queue.OrdersWait(), CallTime: callTime,
-		Senders: c.queue.Senders(), LastSigner: c.queue.LastSigner, Bytes: l.cfg.Limits.Bytes,
+		Senders: c.queue.Senders(), Sender: c.queue.Sender, LastSigner: c.queue.LastSigner, Bytes: l.cfg.Limits.Bytes,
 	}
 	for f := c.blocked().Next(pace); f != nil; f = c.blocked().Next(pace) {
 		l.askSift(c, &wire.Sift{Turn: f.Turn, Probes: f.Probes}, f.Orders, f.From, func(answer *wire.Sifted) {

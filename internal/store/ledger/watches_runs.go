@@ -265,11 +265,16 @@ func (l *Ledger) runSpec(w *Watch, plan *subject.Plan, at order.BlockRef, a *wir
 		return &spec
 	}
 	// A subject that was forgotten, or a lost history, may have used the next numbers.
-	for used := true; used; used = l.Order(spec.Key) != nil || l.HasLostCalls(spec.Key) {
+	for {
 		plan.Record.Runs++
 		spec.Key = order.RunKey(w.Watch.Name, a.Subject, plan.Record.Runs)
+		switch o := l.Order(spec.Key); {
+		case o == nil && !l.HasLostCalls(spec.Key):
+			return &spec
+		case o != nil && o.SubmittedBy == l.by && o.Spec.ChainID == spec.ChainID:
+			plan.Inherit(o, l.World(spec.ChainID))
+		}
 	}
-	return &spec
 }
 
 // freeVersion takes an order whose success a final block's reorg has undone for good. If it is a run, no client can send it again, so its

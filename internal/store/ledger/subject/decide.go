@@ -100,6 +100,7 @@ func Decide(was *Record, on Occasion, world World) Plan {
 	}
 	r.dropEnded(world)
 	r.countReverts(on.Now, world)
+	r.noteTrades(on.Now, world)
 	r.hear(on, world)
 	p := Plan{Record: r, intent: on.Intent, now: on.Now}
 	if on.Kind != wire.OwesUnknown {
@@ -239,7 +240,7 @@ func (p *Plan) create(on Occasion, world World) {
 			unfinal++
 		}
 	}
-	if until, why := r.pause(unfinal, on.Now); on.Now < until {
+	if until, why := r.pause(unfinal, on.Now, world); on.Now < until {
 		r.show(order.Cooling, why)
 		r.Until = until
 		return
@@ -260,6 +261,14 @@ func (p *Plan) create(on Occasion, world World) {
 }
 
 const noRoom = "the shard has no room for another order"
+
+// Inherit takes an earlier run of the subject, which the removal of its watch has forgotten. The new one may have to wait for it.
+func (p *Plan) Inherit(o *order.Order, world World) {
+	if r := p.Record; keepsRuns(world) && !o.Ended() && len(r.Open) < maxOpen {
+		r.Open = append(r.Open, Run{ID: o.ID, Reverts: o.Reverts()})
+		r.awaitMisses(world)
+	}
+}
 
 // Submitted completes the record with the ledger's answer to the plan's action. o is the order as it then is, and may be nil.
 func (p *Plan) Submitted(status wire.Status, o *order.Order) {

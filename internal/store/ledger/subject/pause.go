@@ -1,6 +1,7 @@
 package subject
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,7 +26,7 @@ func (r *Record) countEnd(run Run, o *order.Order) {
 	r.Reverts += run.uncounted(o)
 	switch {
 	case o.State == order.Confirmed:
-		r.Successes, r.Failures, r.Reverts = append(r.Successes, o.EndedAt), 0, 0
+		r.Successes, r.Failures, r.Reverts = append(r.Successes, cmp.Or(run.TradedAt, o.EndedAt)), 0, 0
 	case o.Failure.Reason == order.Reverted:
 		r.Reverts++
 	case o.Failure.Reason == order.Expired && o.EndedAt.Sub(o.AcceptedAt) >= longLife:
@@ -46,6 +47,34 @@ func (r *Record) countReverts(now order.Time, world World) {
 			run.Reverts, r.Reverts, r.EndedAt = run.Reverts+more, r.Reverts+more, now
 		}
 	}
+}
+
+// noteTrades gives each success a time that neither its finality nor new terms can move.
+func (r *Record) noteTrades(now order.Time, world World) {
+	for i := 0; i < len(r.Open) && keepsRuns(world); i++ {
+		if run := &r.Open[i]; succeeded(world.Run(run.ID)) {
+			run.TradedAt = cmp.Or(run.TradedAt, now)
+		} else {
+			run.TradedAt = 0
+		}
+	}
+}
+
+// pausesFrom returns when the pause after many successes begins.
+func (r *Record) pausesFrom(unfinal int, world World) (from order.Time) {
+	switch {
+	case keepsRuns(world):
+		for _, at := range r.Successes {
+			from = max(from, at)
+		}
+		for _, run := range r.Open {
+			from = max(from, run.TradedAt)
+		}
+		return from
+	case unfinal > 0:
+		return max(r.EndedAt, r.SinceAt)
+	}
+	return r.EndedAt
 }
 
 // countWithdrawal takes a no-op as a revert. It is paid for too, and costs the carrier's other members their tries.
@@ -76,14 +105,10 @@ func (r *Record) pauseAfterFailures() (until order.Time, why string) {
 }
 
 // pause returns when the next run may be made, and why not sooner. unfinal counts the open runs that have succeeded.
-func (r *Record) pause(unfinal int, now order.Time) (until order.Time, why string) {
+func (r *Record) pause(unfinal int, now order.Time, world World) (until order.Time, why string) {
 	r.Successes = slices.DeleteFunc(r.Successes, func(at order.Time) bool { return now.Sub(at) > successWindow })
-	from := r.EndedAt
-	if unfinal > 0 {
-		from = max(from, r.SinceAt)
-	}
 	until, why = r.pauseAfterFailures()
-	if end := pauseEnd(from, len(r.Successes)+unfinal-freeSuccesses, firstPaidPause, longestPaidPause); end > until {
+	if end := pauseEnd(r.pausesFrom(unfinal, world), len(r.Successes)+unfinal-freeSuccesses, firstPaidPause, longestPaidPause); end > until {
 		return end, "it has traded many times within an hour"
 	}
 	return until, why

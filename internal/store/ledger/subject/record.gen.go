@@ -247,8 +247,8 @@ func (z *Record) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -282,6 +282,11 @@ func (z *Run) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Reverts)
 	o = msgp.AppendUint64(o, z.VersionFrom)
+	o, err = z.TradedAt.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "TradedAt")
+		return
+	}
 	return
 }
 
@@ -366,6 +371,14 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.TradedAt.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TradedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -380,7 +393,7 @@ func (z *Run) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Run) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + (*packedHash)(&z.Version).Msgsize() + (*packedHash)(&z.Terms).Msgsize() + msgp.Uint64Size + z.Left.Msgsize() + z.Disowned.Msgsize() + (*packedHash)(&z.Intent).Msgsize() + msgp.IntSize + msgp.Uint64Size
+	s = 1 + z.ID.Msgsize() + (*packedHash)(&z.Version).Msgsize() + (*packedHash)(&z.Terms).Msgsize() + msgp.Uint64Size + z.Left.Msgsize() + z.Disowned.Msgsize() + (*packedHash)(&z.Intent).Msgsize() + msgp.IntSize + msgp.Uint64Size + z.TradedAt.Msgsize()
 	return
 }
 

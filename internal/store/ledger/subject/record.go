@@ -57,6 +57,8 @@ type Run struct {
 	Reverts int
 	// VersionFrom is the revision with which it took its Version. It is zero before version 9.
 	VersionFrom uint64
+	// TradedAt is when an answer first found that it had succeeded, or zero. It is zero before version 9.
+	TradedAt order.Time
 }
 
 // Arms reports whether an order is owed by the last answer, which was given to a generation of its watch. Only the call that it has signed
