@@ -23,4 +23,5 @@ The third reading made a subject be resolved twice more often, when a second end
 **Tests.** `TestOldLogsThatOnlyTheSlowestEndpointHasAreFound`, `TestLogsThatEveryEndpointShowsLateAreFound` and `TestNoAnswerToALargeSearchStopsAWatchOrLosesASubject`.
 
 **A fault of this fix.** A second tester, a model, placed exactly 50 stops in one block, behind endpoints without `eth_getBlockReceipts`. The search was doubted, the receipts were refused, and the two were repeated 800 times a second for ever. A round count now stands once the block's receipts have failed. `TestABlockWithARoundNumberOfLogsStopsNoEndpointThatLacksReceipts`.
-So a search that every endpoint cuts at a round count also stands if the receipts fail just then, as a third tester, a model, showed. `TestOpenBug873ASearchThatWasCutIsMendedOnceReceiptsAreServedAgain` is expected to fail.
+So a search that every endpoint cuts at a round number also stood for good if the receipts failed just then, as a third tester, a model, showed. The follower now remembers such a block, and asks that endpoint for its receipts until it gives them: after a second, and then ever less often, down to twice a minute. `TestASearchThatWasCutIsMendedOnceReceiptsAreServedAgain`.
+The cursor cannot wait for that, since the endpoints may never have receipts. So a follower that is replaced meanwhile takes its doubts with it. `TestOpenBug873ASearchThatWasCutIsMendedByTheNextFollower` is expected to fail.

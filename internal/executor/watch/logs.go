@@ -113,6 +113,7 @@ func (x *watched) glean(now time.Duration) {
 		if end := min(x.aged, e.Highest.Number+1); r.reading == 0 && r.next < end && r.isReady(now) {
 			x.read(&x.again, r, r.next, end-1, now)
 		}
+		x.settleDoubt(r, now)
 	}
 }
 
@@ -162,6 +163,9 @@ func (x *watched) read(s *scan, r *reader, from, last uint64, now time.Duration)
 			return
 		}
 		x.takeLogs(s, r.of, p, filter, result.Logs, now)
+		if s != &x.tip && r.pace.takesOnTrust(filter, len(result.Logs)) { // The tip's blocks are read again once they are final.
+			x.gleanerOf(r.of).doubts.add(filter.To)
+		}
 		if rest, whole := r.pace.answered(filter, len(result.Logs), now); whole {
 			r.noteShown(filter, result.Logs)
 			r.restUntil = max(r.restUntil, now+rest)

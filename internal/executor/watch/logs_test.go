@@ -175,9 +175,19 @@ func TestABlockWithARoundNumberOfLogsStopsNoEndpointThatLacksReceipts(t *testing
 	}
 }
 
-func TestOpenBug873ASearchThatWasCutIsMendedOnceReceiptsAreServedAgain(t *testing.T) {
-	knownbug.Expect(t, 873, "before its subject")
+// Bug 873.
+func TestASearchThatWasCutIsMendedOnceReceiptsAreServedAgain(t *testing.T) {
+	cutSearchWithoutReceipts(t, func(*rig) {})
+}
+
+func TestOpenBug873ASearchThatWasCutIsMendedByTheNextFollower(t *testing.T) {
+	knownbug.Expect(t, 873, "was last heard of")
+	cutSearchWithoutReceipts(t, (*rig).restart)
+}
+
+func cutSearchWithoutReceipts(t *testing.T, meanwhile func(*rig)) {
 	r := newRig(t, 1)
+	r.misled = true // The cursor cannot wait, since these endpoints may never have receipts.
 	for _, n := range r.nodes {
 		n.pruned = math.MaxUint64
 		n.quirk = func(_ *chain.LogFilter, whole watch.Result) watch.Result {
@@ -188,6 +198,7 @@ func TestOpenBug873ASearchThatWasCutIsMendedOnceReceiptsAreServedAgain(t *testin
 	r.mine(ids(10_000, 60)...)
 	r.history()
 	r.run(time.Minute)
+	meanwhile(r)
 	for _, n := range r.nodes {
 		n.pruned = 0
 	}

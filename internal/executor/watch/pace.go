@@ -72,18 +72,26 @@ func (p *pace) failed(filter *chain.LogFilter, err error, now time.Duration) tim
 	return p.rest()
 }
 
+func isRound(logs int) bool {
+	return logs >= leastCap && (logs%leastCap == 0 || bits.OnesCount(uint(logs)) == 1)
+}
+
+// takesOnTrust reports whether a search of one block may have been cut short, and counts as whole since its receipts have failed.
+func (p *pace) takesOnTrust(filter *chain.LogFilter, logs int) bool {
+	return !filter.ByReceipts && isRound(logs) && p.misses > 0
+}
+
 // answered reports whether a reply is whole, and how long to rest if it is. One that stops at a round number may not be.
 // That teaches the stride nothing, since one whole reply in fifty does so too.
 func (p *pace) answered(filter *chain.LogFilter, logs int, now time.Duration) (rest time.Duration, whole bool) {
-	span, lackedReceipts := int(filter.To-filter.From+1), p.misses > 0
-	isRound := logs >= leastCap && (logs%leastCap == 0 || bits.OnesCount(uint(logs)) == 1)
+	span, stands := int(filter.To-filter.From+1), p.takesOnTrust(filter, logs)
 	if p.failures, p.misses = 0, 0; filter.ByReceipts && logs < leastCap {
 		return p.rest(), true // Its size was not why the search failed, and a whole chain's receipts would be dear.
 	}
 	p.refusals = 0
 	switch {
-	case filter.ByReceipts, isRound && lackedReceipts: // There is no better answer to be had.
-	case !isRound:
+	case filter.ByReceipts, stands:
+	case !isRound(logs):
 		p.stride.took(span, now)
 	case span == 1:
 		p.misses = 1

@@ -34,6 +34,8 @@ type reader struct {
 	// reading counts its calls in flight. passed counts those in a row that it has answered while behind, each of which allows one more.
 	reading, passed int
 	restUntil       time.Duration
+	// doubts are its endpoint's, if it has the third reading.
+	doubts doubts
 }
 
 // parcel is one call's logs, of the blocks before end. So many of them wait for an answer, and the call counts as one until it returns.
