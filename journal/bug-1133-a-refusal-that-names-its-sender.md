@@ -6,7 +6,7 @@
 
 **Cause.** A poll groups the keys that end alike, and each stop is then rehearsed from one key of each group. Every refusal differed, so each stop took 13 rehearsals and not two.
 
-**Fix.** A poll compares reverts without their sender's address.
+**Fix.** A poll compares reverts without their sender's address, and the 20 trade in 2.4 s. The refused keys were then the largest group, so `status` blamed the role. A group whose revert names its sender now comes last.
 
 **Test.** `TestRefusalsThatNameTheirSendersCostOneRehearsal` fails without the fix.
 

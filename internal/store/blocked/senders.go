@@ -100,7 +100,7 @@ func (b *Book) takePoll(found []wire.Sifting) {
 	}
 }
 
-// grouped returns the addresses that ended alike, and their manners in no order. The last signer's come first, and then the most.
+// grouped returns the addresses that ended alike, and each one's manner. The last signer's come first, then the most, and last any that a revert names.
 func (p *poll) grouped() (groups [][]int, seen []string) {
 	type ending struct {
 		outcome wire.SiftOutcome
@@ -118,6 +118,9 @@ func (p *poll) grouped() (groups [][]int, seen []string) {
 	weight := func(group []int) int {
 		if slices.Contains(group, p.signer) {
 			return len(p.found)
+		}
+		if first := group[0]; without(p.from[first], seen[first]) != seen[first] {
+			return 0
 		}
 		return len(group)
 	}

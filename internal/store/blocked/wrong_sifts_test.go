@@ -203,6 +203,9 @@ func TestRefusalsThatNameTheirSendersCostOneRehearsal(t *testing.T) {
 			t.Fatal("it is rehearsed from several addresses that are refused")
 		}
 	}
+	if shown := r.View(r.wall()); len(shown) != 1 || shown[0].Manner != "" {
+		t.Errorf("it shows as %+v", shown)
+	}
 	r.values[0] = 100
 	if r.run(blockTime + time.Second); r.wokenAt[stop.ID] == 0 {
 		t.Error("it is still blocked")
