@@ -625,6 +625,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1004](bug-1004-a-late-request-without-a-position.md) | A pause or a suspension without a position acts if it arrives late |
 | [1005](bug-1005-an-outage-on-a-quiet-chain.md) | A story misses an outage on a chain that makes few blocks |
 | [1006](bug-1006-a-resting-order-escapes-a-lift.md) | An order that rested after skips escaped `lift --cancel` |
+| [1007](bug-1007-a-turn-that-ends-before-its-verdict.md) | After a failover, a stop that always reverts was `delayed` |
 | [1008](bug-1008-a-replay-ends-a-steps-tries.md) | The provider's replay made a failed step impossible to retry |
 | [1009](bug-1009-a-cap-just-over-max-gas.md) | A cap just over `max_gas` hides a call's need of the last gas |
 | [1010](bug-1010-a-tags-stream-and-another-shard.md) | A tag's stream got 410 when another shard was restored |
@@ -638,3 +639,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1100](bug-1100-a-third-round-of-halving.md) | Orders expired while one key halved its way down to a very low limit |
 | [1120](bug-1120-one-reader-loads-a-shard.md) | One token's reads held up everybody's listings, and loaded the leader |
 | [1130](bug-1130-a-large-watch-loses-others-subjects.md) | Beside a large watch, every watch silently lost owed subjects |
+| [1131](bug-1131-a-pause-that-slides.md) | After eight trades, a subject's pause lasted until finality |
+| [1132](bug-1132-a-readded-subject-shows-armed.md) | After a watch was removed and added again, a subject showed `armed` while it could not trade |
+| [1133](bug-1133-a-refusal-that-names-its-sender.md) | A refusal that names its sender made a group of each key |
+| [1134](bug-1134-a-turn-taken-by-another-version.md) | One reorg could make a borrower immune to the Morpho resolver |

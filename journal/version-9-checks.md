@@ -54,8 +54,6 @@ None of these was shown twice, or traced.
 - A check that is given up teaches nothing about its slow endpoint.
 - In about one run of twelve, a tester's script for bug 223 sees an order trade after its precondition turned false. Its bump was checked before the change, and sent to an endpoint that was 600 ms slow. That fits a race in the script, whose pool is emptied after 800 ms.
 - While a new leader reviews its queue, `max_queued` counts only what it has reached. Each change of a suspension starts that review again.
-- One slow sift cuts the size of sifts to 8, and behind distant endpoints it may double only every 30 s.
-- A refusal that spells out its sender's address makes a group of each key. Twenty blocked stops among 6,000 then took 10 s, against under 2.
 - An order with no trigger that rests for the whole of a short suspension may look as if it had never been due.
 - Lanes show `chain_unreachable` when one relay is down and the other only rations.
 - A top-up of one wei, on a nonce that was signed in vain, may leave the larger amount counted against the cap.

@@ -12,6 +12,8 @@
 | [Bug 1130](bug-1130-a-large-watch-loses-others-subjects.md), a full shard | Nothing | Closed subjects are forgotten early only to make room, the largest watch's oldest first. |
 | Bug 995, a rest in a dispute | Nothing | The leader's clock ends a rest after skips or delays while the time is disputed. One that is dated ahead ends at once. |
 | Bug 999, a wallet's no-op | `Inclusion.Unmarked` | A transaction without a mark is no lost history's. |
+| [Bug 1131](bug-1131-a-pause-that-slides.md), a pause after many trades | `Run.TradedAt` | It counts from the last trade. |
+| [Bug 1132](bug-1132-a-readded-subject-shows-armed.md), a watch that is added again | Nothing | A subject's record takes in its earlier runs that are open. |
 | [Firing](firing.md) | Nothing | An operation fires at most 2,000 stops, where it fired 6,000. |
 
 No operation is new. The bounds on entries needed no version, since the leader cuts an operation before it is proposed. That is why a shard that version 8 has stopped comes back with one new store.

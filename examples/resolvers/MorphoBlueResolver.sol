@@ -67,11 +67,12 @@ contract MorphoBlueResolver is IResolver {
         (, uint256 shares,) = morpho.position(id, borrower);
         if (shares == 0 || !trusted[id]) return (false, 0, order);
 
-        (order.to, order.data) = (address(this), abi.encodeCall(this.liquidate, (id, borrower)));
+        uint256 turn = turns[id][borrower];
+        (order.to, order.data) = (address(this), abi.encodeCall(this.liquidate, (id, borrower, turn)));
         (order.trigger.to, order.trigger.data) = (address(this), abi.encodeCall(this.health, (id, borrower)));
         (order.trigger.op, order.trigger.value, order.trigger.viewGas, order.trigger.enforced) = (Op.Lt, WAD, 300_000, true);
         // Another deployment counts from zero again, so the version names this one too.
-        return (true, uint256(uint160(address(this))) << 96 | turns[id][borrower], order);
+        return (true, uint256(uint160(address(this))) << 96 | turn, order);
     }
 
     /// What may be borrowed over what is owed. Under 1e18, the loan can be liquidated.
@@ -83,9 +84,10 @@ contract MorphoBlueResolver is IResolver {
     }
 
     /// Repays the whole debt, or as much as all the collateral pays for. The caller pays, and gets the collateral.
-    function liquidate(bytes32 id, address borrower) external {
+    function liquidate(bytes32 id, address borrower, uint256 turn) external {
         require(trusted[id], "untrusted market");
-        turns[id][borrower]++;
+        // After a reorg, a later version could otherwise take this turn, and would have traded when its own came.
+        require(turns[id][borrower]++ == turn, "another turn");
         Params memory params = morpho.idToMarketParams(id);
         (, uint256 shares, uint256 collateral) = morpho.position(id, borrower);
         uint256 incentive = WAD * WAD / (WAD - 0.3e18 * (WAD - params.lltv) / WAD);

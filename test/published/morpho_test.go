@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math/big"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -116,6 +119,10 @@ func keepMorpho(n *node, guarded bool) {
 		n.mineUntil("the loans are armed", func() bool { return must.Get(api.Watch(ctx, "morpho")).Subjects.Armed == loans })
 	}
 	awaitArmed(3)
+	early := slices.Concat(crypto.Keccak256([]byte("liquidate(bytes32,address,uint256)"))[:4], idOf(trusted).Bytes(), common.BytesToHash(again.address[:]).Bytes(), common.Hash{31: 1}.Bytes())
+	if _, err := n.CallContract(ctx, ethereum.CallMsg{To: &resolver, Data: early}, nil); !strings.Contains(fmt.Sprint(err), "another turn") { // Bug 1134.
+		n.b.Fatalf("the call of a later version gives %v", err)
+	}
 	fall := func() {
 		setPrice(fallenPrice)
 		n.mineUntil("only the sound loan has a run", func() bool {
