@@ -46,7 +46,7 @@ None of these then found a fault in Kestrel. Those with a † have a planted vio
 
 | Judge or test | Why it stays |
 |---|---|
-| Early no-ops for size, in the audit and the simulation | When read, neither asked for the manual's 3 s, and the audit did not ask that the blocks had room. They are to be tightened with [bug 906](bug-906-an-early-noop-with-no-cause.md). |
+| Early no-ops for size, in the audit and the simulation | Since [bug 906](bug-906-an-early-noop-with-no-cause.md) both ask for 3 s. But the manual now gives most carriers 10 s, which only scripted tests hold, and the audit does not ask that the blocks had room. |
 | The sweep's lost tries, and C3's time | They are [bug 385](bug-385-a-price-between-the-ceilings.md), which has no fix. Its expected failure asks for the promise. |
 | Storms send no suspension without a position | That is [bug 1004](bug-1004-a-late-request-without-a-position.md). |
 | Bug 194's test has only orders with no trigger | Stops have a test that passes. The rest [is open](bug-194-sound-order-in-a-failing-burst.md). |
@@ -60,7 +60,7 @@ None of these then found a fault in Kestrel. Those with a † have a planted vio
 
 ## What was run
 
-- **The simulation** passes with `-seed 5000 -seeds 600` in its plain storms and those of lifts and watches. Its usual plain and guarded storms and markets also pass with a leader that is always strained.
+- **The simulation** passes whole, and with `-seed 5000 -seeds 600` in its plain storms and those of lifts and watches. Its usual plain and guarded storms and markets also pass with a leader that is always strained.
 - **The audit** passed eight short fault scenarios on real processes: `mixed` four times, of which two were guarded, `deep-reorg`, `restore`, `paused-leader` and `restart-pending`. Nothing shows that one of them reached `overhead`.
 - **One soak of five minutes** began on 70a418de with the new load, on three starved cores. **It failed, by a fault of the soak.** A reorg dropped one chain's new guard 0.3 s after `guard deploy` had printed it, and the soak skips the manual's `guard verify`. Kestrel held that chain's guarded orders under `guard_unverified`, so they never ended. No other rule was broken, but for the watched stops that waited likewise. That step is not mended.
 
