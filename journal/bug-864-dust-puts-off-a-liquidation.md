@@ -19,6 +19,12 @@ The same trade now means the same conditions, no later start, no earlier expiry,
 **What is left.** A resolver whose call changes with each version, and that gives no intent, again depends on a check fitting between two versions. The tester's own case is of that kind, and the figures above are from before this change. Kestrel cannot tell such dust from a trader's edit, and an unwanted trade is worse than a late one.
 The same goes for dust that moves the trigger or the intent. The second tester's plain subject, whose trigger moved a little and stayed true, was not traded in 60 s with endpoints 300 ms away. With 200 ms it took 12 and 17 s, and under the guard 3.4 s. No mend was built: setting such a version aside would sign on a trigger that its trader may have withdrawn.
 
+| Option, weighed and not built | Verdict |
+|---|---|
+| Set any version aside once a run has lost three checks in a row | A trader's real edit amid the dust would be heard, and the old terms signed all the same. |
+| Do not ask the resolver while the run is being checked | It is the same, but hides the edit. |
+| Ask the resolver and check its order in one call | That saves a round trip, but a new version still comes before the signature if endpoints are a block away. |
+
 **What it cost.** A run may be signed on an answer that is fresh, but no longer the newest.
 
 **Tests.** `TestAStopWhoseVersionChangesInEveryBlockTrades`, `TestOnlyAQuickSecondVersionWithTheSameConditionsWaitsForItsRunsCheck` and `TestANewVersionKeepsAFiredRunAndItsPlace`. `TestOpenBug864AStopWithNoIntentWhoseCallChangesInEveryBlockTrades` and `TestOpenBug864AStopWhoseTriggerMovesInEveryBlockTrades` are expected to fail.
