@@ -637,6 +637,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1060](bug-1060-a-dispute-blinds-the-sweep.md) | While two endpoints were in dispute, the sweep read nothing |
 | [1080](bug-1080-distance-taken-for-a-queue.md) | After the loss of a region, a guarded cascade drained at a sixth of its rate |
 | [1100](bug-1100-a-third-round-of-halving.md) | Orders expired while one key halved its way down to a very low limit |
+| [1101](bug-1101-gas-refused-by-silence.md) | An endpoint that refused a large simulation with no reply checked no carrier |
 | [1120](bug-1120-one-reader-loads-a-shard.md) | One token's reads held up everybody's listings, and loaded the leader |
 | [1130](bug-1130-a-large-watch-loses-others-subjects.md) | Beside a large watch, every watch silently lost owed subjects |
 | [1131](bug-1131-a-pause-that-slides.md) | After eight trades, a subject's pause lasted until finality |

@@ -46,7 +46,7 @@ A provider that answered each call of a large batch with an error stopped all si
 
 ## A simulation's gas (bug 510)
 
-A carrier's ample run asks for a whole carrier's gas and one member's more, which can pass a block's. A node that refused that made every order ride alone. Fewer members ask for no less, so what is halved is the surplus over a block's gas. It only bounds how many members are reached. A refusal that shows as silence or a cut connection is not covered.
+A carrier's ample run asks for a whole carrier's gas and one member's more, which can pass a block's. A node that refused that made every order ride alone. Fewer members ask for no less, so what is halved is the surplus over a block's gas. It only bounds how many members are reached. A refusal that shows as silence or a cut connection is [bug 1101](bug-1101-gas-refused-by-silence.md).
 
 On real processes, behind a node that refuses such calls, 600 orders now take 34 transactions, where they took 600. All confirm, the last after 5 s (one run). A second reader, a model, found that no check is weakened: a member's own limit is in the calldata, which is not touched, and the guard records `NotReached` rather than give it less. A carrier's cap is never above a block's gas, so a member's run alone is never lowered. The cases of bugs 28, 34 and 222 to 224 pass, among them the venue that tests `gasleft()`.
 

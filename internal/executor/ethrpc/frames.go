@@ -169,10 +169,10 @@ func withTwins(queries []*chain.Query, places []int, answers []chain.Answer) []i
 	return all
 }
 
-// queryInFrames is queryAtAnyCap, but queries that may share a call do so. What that leaves is asked again in calls of half the gas.
+// queryInFrames is querySounding, but queries that may share a call do so. What that leaves is asked again in calls of half the gas.
 func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) (_ []chain.Answer, failure error) {
 	if !slices.ContainsFunc(queries, func(q *chain.Query) bool { return q.Joins }) {
-		return c.queryAtAnyCap(ctx, e, at, queries, canaries)
+		return c.querySounding(ctx, e, at, queries, canaries)
 	}
 	answers, left, size := make([]chain.Answer, len(queries)), make([]int, 0, len(queries)), framesGas/framesUnit
 	for i := range queries {
@@ -185,7 +185,7 @@ func (c *Client) queryInFrames(ctx context.Context, e *remote, at order.BlockRef
 		for k, places := range calls {
 			asked[k] = inFrames(queries, places, uint64(size)*framesUnit)
 		}
-		told, err := c.queryAtAnyCap(ctx, e, at, asked, canaries)
+		told, err := c.querySounding(ctx, e, at, asked, canaries)
 		var unanswered []int
 		var passed, failed bool
 		left = nil

@@ -20,12 +20,7 @@ const surplusUnit = 1_000_000
 
 // queryWithAnySurplus is queryInFrames, but asks again with half its surplus for each carrier that is refused for no known cause.
 func (c *Client) queryWithAnySurplus(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	var blockGas, most uint64
-	for _, q := range queries {
-		if q.Carrier {
-			most = max(most, q.Gas)
-		}
-	}
+	blockGas, most := uint64(0), mostCarrierGas(queries)
 	if most > 0 {
 		head, _ := c.Current()
 		blockGas = head.GasLimit

@@ -41,7 +41,8 @@ type transport struct {
 	sockets            *idleSockets
 	ids                atomic.Uint64
 	arrays             arrayProof
-	sounding           sounding
+	// sounding is that of its batches, and gasSounding that of a call's gas.
+	sounding, gasSounding sounding
 	// large holds a token for each large reply to queries that is being read.
 	large chan struct{}
 	// redact removes the URL's parts from text, since dial errors and providers both quote them.
