@@ -11,3 +11,4 @@
 **Cost.** A stop's trigger is not read during its rest, so a lift takes it even if the price has come back. The counts show it first. The other choice risks a second trade.
 
 **Test.** `TestALiftTakesAnOrderThatRestsAfterSkips` failed without the fix. The simulation's judge of lifts now requires it too.
+The tester's script passes, and fails on the build before. On a starved host it failed twice with the fix too: both orders had confirmed before the lift, which fits a try that was signed before the suspension.
