@@ -62,7 +62,7 @@ None of these then found a fault in Kestrel. Those with a † have a planted vio
 
 - **The simulation** passes whole, and with `-seed 5000 -seeds 600` in its plain storms and those of lifts and watches. Its usual plain and guarded storms and markets also pass with a leader that is always strained.
 - **The audit** passed eight short fault scenarios on real processes: `mixed` four times, of which two were guarded, `deep-reorg`, `restore`, `paused-leader` and `restart-pending`. Nothing shows that one of them reached `overhead`.
-- **One soak of five minutes** began on 70a418de with the new load, on three starved cores. **It failed, by a fault of the soak.** A reorg dropped one chain's new guard 0.3 s after `guard deploy` had printed it, and the soak skips the manual's `guard verify`. Kestrel held that chain's guarded orders under `guard_unverified`, so they never ended. No other rule was broken, but for the watched stops that waited likewise. That step is not mended.
+- **One soak of five minutes** began on 70a418de with the new load, on three starved cores. **It failed, by a fault of the soak.** A reorg dropped one chain's new guard 0.3 s after `guard deploy` had printed it, and the soak skips the manual's `guard verify`. Kestrel held that chain's guarded orders under `guard_unverified`, so they never ended. No other rule was broken, but for the watched stops that waited likewise. The soak now verifies each new guard.
 
 ## The arguments that no fix exists
 

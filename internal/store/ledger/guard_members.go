@@ -195,10 +195,12 @@ func (l *Ledger) showSuccess(o *order.Order, won int) {
 // goOnOrFail derives the state of an order that has no success, and waits for no try. shown is the one that it showed, or -1.
 func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
 	last := decidingTry(o)
+	// A lost history may have carried the order again, and with success, whatever became of these tries.
+	mayHaveRun := l.Recovering() || heldInDoubt(old) || l.successOf(o.Spec.Key) != nil
 	bar, held := o.Failure, old.Hold
 	if shown >= 0 {
 		bar, held = cmp.Or(bar, l.barToTry(o, &o.Tries[shown].Failure)), l.holdAfterTry(old)
-		if s := l.liftAfter(o, o.Tries[shown].Slot); s != nil && o.CancelledBy == "" {
+		if s := l.liftAfter(o, o.Tries[shown].Slot); s != nil && o.CancelledBy == "" && (last < 0 || mayHaveRun) {
 			o.CancelledBy, o.Disarmed, bar = s.LiftedBy, order.Cancelled, dueDuring(s)
 		}
 	}
@@ -206,8 +208,6 @@ func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
 	if last >= 0 {
 		verdict = reasonToFail(new(o.Tries[last].Failure), bar)
 	}
-	// A lost history may have carried the order again, and with success, whatever became of these tries.
-	mayHaveRun := l.Recovering() || heldInDoubt(old) || l.successOf(o.Spec.Key) != nil
 	switch {
 	case verdict != nil && !mayHaveRun:
 		failOnceFinal(o, bar, verdict, shown, last)

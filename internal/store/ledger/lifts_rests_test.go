@@ -48,3 +48,31 @@ func TestALiftTakesAnOrderThatRestsAfterSkips(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1012.
+func TestALiftLeavesTheReasonOfAnOrderThatHadItsLastTry(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("a", r.lastsADay, func(s *order.Spec) { s.Once = true }))
+		r.fates(outcomes{"a": contracts.ConditionFalse})
+		must.Do(t, r.try(laneA, guardA, "a"))
+		r.include(laneA)
+		r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
+		r.finalize()
+		r.expect("a", order.Failed, order.PreconditionFailed)
+	})
+}
+
+func TestALiftTakesAnOrderWhoseLastVerdictAReorgTakesBack(t *testing.T) {
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("a", r.lastsADay))
+		r.fates(outcomes{"a": contracts.Reverted})
+		must.Do(t, r.try(laneA, guardA, "a"))
+		r.include(laneA)
+		r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
+		r.reorg(1)
+		r.fates(outcomes{"a": contracts.ConditionFalse})
+		r.include(laneA)
+		r.finalize()
+		r.expect("a", order.Failed, order.Cancelled)
+	})
+}
