@@ -10,6 +10,7 @@
 | Bug 886, a carrier's hash | Nothing | A carrier shrinks after its members. |
 | Bug 891, an outage in a story | `LastRead` in a chain's record of following | A new leader knows since when triggers were unread. |
 | [Bug 1130](bug-1130-a-large-watch-loses-others-subjects.md), a full shard | Nothing | Closed subjects are forgotten early only to make room, the largest watch's oldest first. |
+| [Bug 1013](bug-1013-two-tries-in-one-block.md), two tries in one block | Nothing | The story keeps its `included_at`. |
 | Bug 995, a rest in a dispute | Nothing | The leader's clock ends a rest after skips or delays while the time is disputed. One that is dated ahead ends at once. |
 | Bug 999, a wallet's no-op | `Inclusion.Unmarked` | A transaction without a mark is no lost history's. |
 | [Bug 1131](bug-1131-a-pause-that-slides.md), a pause after many trades | `Run.TradedAt` | It counts from the last trade. |

@@ -38,6 +38,9 @@ type lastChapter struct {
 	result *order.Story
 }
 
+// keepsBlockFrom is the first version in which a story stays as it is when another try of the same block is shown.
+const keepsBlockFrom = 9
+
 // storyAfter returns the story of an order's new version.
 func (l *Ledger) storyAfter(old, fresh *order.Order) *order.Story {
 	t := &l.telling
@@ -51,7 +54,7 @@ func (l *Ledger) storyAfter(old, fresh *order.Order) *order.Story {
 	switch {
 	case old.Spec != fresh.Spec && !fresh.HasSlot() && len(fresh.Tries) == 0 && startsAnew(old.Spec, fresh.Spec):
 		return nil
-	case !moved && (was == is || is == 0 && old.Inclusion != nil && fresh.Inclusion != nil):
+	case !moved && (was == is || (is == 0 || l.version >= keepsBlockFrom) && old.Inclusion != nil && fresh.Inclusion != nil):
 		return old.Story
 	}
 	story, begun := old.StorySoFar()
