@@ -22,7 +22,7 @@ Once any endpoint has refused a call for its content, it is `unincludable` only 
 | Call every refused try `delayed` | A call that every node refuses for its size would never end. |
 | Count one refusal and one acknowledgement as two words | That is the table's last row. They do not agree on anything. |
 
-**What it costs.** With two endpoints, a call that one refuses and that miners also shun goes on until its deadline, with growing rests.
+**What it costs.** With two endpoints, a call that one refuses and that miners also shun went on until its deadline, with growing rests. That became [bug 1110](bug-1110-a-shunned-call-that-one-node-refuses.md).
 
 **What is left.** The words are the holder's own, so a new holder starts without them. [Bug 896](bug-896-a-dropped-call-is-charged.md) covers an endpoint that acknowledges and drops, where its pool shows that.
 

@@ -383,7 +383,9 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			}
 			class = chain.Unanswered
 		}
-		s.Witnessed(result.Witness(i), class)
+		if s.Witnessed(result.Witness(i), class); class == chain.Acknowledged && result.HasPending {
+			s.TakenWith(result.Pending)
+		}
 		switch l.noteClass(s.openSlot, class); s.Complaint {
 		case chain.Acknowledged, chain.Doubtful, chain.NonceLow, chain.SlotHeld:
 			b.reached = max(b.reached, s.Order.Nonce+1)

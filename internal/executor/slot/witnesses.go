@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/order"
 )
 
 // witnesses is what each endpoint last said of a slot's call. See journal/bug-582-one-nodes-cap.md.
@@ -11,6 +12,8 @@ type witnesses struct {
 	// took and refused have a bit for each endpoint's place.
 	took, refused uint64
 	quorum        int
+	// pooled means that the last to take it also counted it in its pending nonce.
+	pooled bool
 }
 
 // isRefusal reports whether a node has turned a transaction down for what it holds.
@@ -30,7 +33,16 @@ func (s *Slot) Witnessed(by chain.Witness, class chain.Class) {
 	}
 }
 
-// restOnOne reports whether the call has been refused, and no quorum has either refused or taken it. So it may have met only one node's own limit.
-func (w witnesses) restOnOne() bool {
-	return w.refused != 0 && max(bits.OnesCount64(w.took), bits.OnesCount64(w.refused)) < w.quorum
+// TakenWith takes the pending nonce of a node that has just acknowledged the slot's attempt.
+func (s *Slot) TakenWith(pending order.Nonce) { s.witnesses.pooled = s.Order.Nonce < pending }
+
+// restsOnOneWord reports whether the call has been refused, and no quorum has either refused or taken it. So it may have met only one
+// node's own limit. If its last try ran out of time too, a node that keeps it counts with one that refuses it, or it would never end.
+func (s *Slot) restsOnOneWord(v *View) bool {
+	w := &s.witnesses
+	words := max(bits.OnesCount64(w.took), bits.OnesCount64(w.refused))
+	if s.followsOverdueTry() && (w.pooled || !v.ShowsPool) {
+		words = bits.OnesCount64(w.took | w.refused)
+	}
+	return w.refused != 0 && words < w.quorum
 }

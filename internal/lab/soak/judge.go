@@ -21,6 +21,8 @@ const (
 	fetchLimit  = maxCheckAge / 2
 	// blockedFor is how long a call must block its lane before a no-op may replace it, less a block.
 	blockedFor = 23 * time.Second
+	// turn is how long it must have stood first by then.
+	turn = 5 * time.Second
 	// deadline is that time for any call, whatever has kept it.
 	deadline = 38 * time.Second
 	// failsFor is how long a signed stop's check must fail before that is the reason for its no-op: 5 s, and the two that any failure takes.
@@ -505,10 +507,12 @@ func (c *court) blocked(t *tx) bool { return c.held(t) >= blockedFor }
 
 func (c *court) held(t *tx) time.Duration { return time.Duration(c.noops[t.slot] - c.signed[t.slot]) }
 
-// shunned reports whether a fault had miners ignore a call, and its lane was blocked for as long as it may be.
+// shunned reports whether a fault had miners ignore a call, and its lane was blocked for as long as it may be. One that was signed
+// before the fault has its time counted from then, but must have been shunned for a whole turn as the first.
 func (c *court) shunned(t *tx, f Fault) bool {
 	waited := time.Duration(c.noops[t.slot] - max(f.From, c.signed[slot{t.from, f.Nonce}]))
-	return f.Shunned == t.from && f.Nonce <= t.nonce && t.nonce < f.Nonce+shunnedCalls && waited >= blockedFor
+	asFirst := time.Duration(c.noops[t.slot] - max(f.From, c.used[slot{t.from, t.nonce - 1}]))
+	return f.Shunned == t.from && f.Nonce <= t.nonce && t.nonce < f.Nonce+shunnedCalls && (waited >= blockedFor || c.blocked(t) && asFirst >= turn)
 }
 
 // outlivedPrice reports whether a call's price had grown old when it got a no-op. One that was never sent must have been

@@ -150,6 +150,12 @@ func (w *world) replaced(k kind, reason string, second int) *Order {
 	return o
 }
 
+// shunnedFrom has miners begin to ignore a call, which was signed in second 5, in a later one. It gets its no-op in a third.
+func (w *world) shunnedFrom(second, noop int) {
+	w.replaced(plain, "unincludable", noop).Ends[0].Try = 3 // Its last.
+	w.Faults[0].From = at(second)
+}
+
 // wick has a stop get a no-op in second 10. Its trigger turns false in one second, and the upgrade ends in another.
 func (w *world) wick(falseAt, upgraded int) {
 	w.move(2, low, high)
@@ -256,6 +262,9 @@ func TestTheJudgeFindsEachPlantedViolationAndNothingElse(t *testing.T) {
 		{"a wick that cancels a stop during the upgrade", "untrue_reason", func(w *world) { w.wick(8, 20) }},
 		{"a wick that cancels a stop after the upgrade", "untrue_reason", func(w *world) { w.wick(8, 9) }},
 		{"a stop that is cancelled while its trigger holds", "untrue_reason", func(w *world) { w.wick(15, 20) }},
+		{"a call that is shunned from 8 s after its signature", "", func(w *world) { w.shunnedFrom(13, 30) }},
+		{"and is given up early", "untrue_reason", func(w *world) { w.shunnedFrom(13, 27) }},
+		{"one that is shunned for less than a turn", "untrue_reason", func(w *world) { w.shunnedFrom(26, 30) }},
 		{"given up early", "untrue_reason", func(w *world) { w.replaced(plain, "unincludable", 10) }},
 		{"ended unsigned by a policy", "untrue_reason", func(w *world) {
 			w.Faults = []Fault{{Span: Span{at(0), at(9)}, Forbids: true}}
