@@ -14,6 +14,8 @@ I also required that another call had been mined since, as for a relay. An indep
 
 **Cost.** A call that nodes always drop takes one more try to end.
 
-**What is left.** A new holder learns of a drop by its own first look at the pool. One that takes over only after a node has kept the call may still blame it. Where the pool cannot be read, nothing tells a drop from a refusal.
+**After a failover it still showed.** A lane that was built anew just as nodes began to keep the call inherited the blocks that had left it out, and never saw a drop. The stores now keep only those since the last drop, so the new lane gives the call a turn of its own. That can put its no-op 5 s later.
 
-**Tests.** `TestACallThatNodesHaveDroppedIsNotCharged` and `TestADroppedCallIsBlamedOnlyOnceMinersHaveHadItOrItRepeats`. The tester's record was not run again, since it showed this once.
+**What is left.** Where the pool cannot be read, nothing tells a drop from a refusal.
+
+**Tests.** `TestACallThatNodesHaveDroppedIsNotCharged`, its sibling for failovers, and `TestADroppedCallIsBlamedOnlyOnceMinersHaveHadItOrItRepeats`. The tester's record was not run again, since it showed this once.
