@@ -45,6 +45,8 @@ type Progress struct {
 	BackAt order.Time
 	// Wall is as in a Stamp. Only a new holder is told.
 	Wall order.Time
+	// LastNoop, unless zero, is the block of the no-op that ended the last try of the first slot's member, if that rides alone and ran out of time.
+	LastNoop uint64
 }
 
 // NoteMined takes account of an order that is in a block.

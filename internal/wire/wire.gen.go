@@ -10621,8 +10621,8 @@ func (z Problem) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 18
-	o = append(o, 0xdc, 0x0, 0x12)
+	// array header, size 19
+	o = append(o, 0xdc, 0x0, 0x13)
 	o = msgp.AppendUint64(o, z.Cursor)
 	o = msgp.AppendUint64(o, z.Mined)
 	o = msgp.AppendArrayHeader(o, uint32(3))
@@ -10721,6 +10721,7 @@ func (z *Progress) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Wall")
 		return
 	}
+	o = msgp.AppendUint64(o, z.LastNoop)
 	return
 }
 
@@ -11051,6 +11052,14 @@ func (z *Progress) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.LastNoop, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LastNoop")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -11101,7 +11110,7 @@ func (z *Progress) Msgsize() (s int) {
 	for za0005 := range z.Vacant {
 		s += z.Vacant[za0005].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + z.BackAt.Msgsize() + z.Wall.Msgsize()
+	s += msgp.Uint64Size + msgp.ArrayHeaderSize + (3 * (10 + msgp.Uint64Size + msgp.IntSize)) + msgp.ArrayHeaderSize + (3 * (msgp.Uint64Size)) + msgp.Uint64Size + msgp.Uint64Size + z.BackAt.Msgsize() + z.Wall.Msgsize() + msgp.Uint64Size
 	return
 }
 

@@ -8,5 +8,5 @@ func (b *beat) holdsOnlyTwo(v *View) bool { return promise/b.pace(v) == 2 }
 
 // makesUpForABlock reports whether a call goes on where a try with one block left off. It is raised at once, and one block may blame it.
 func (l *Line) makesUpForABlock(s *Slot, v *View) bool {
-	return l.beat.holdsOnlyTwo(v) && s.isCall() && s.followsOverdueTry()
+	return l.beat.holdsOnlyTwo(v) && s.isCall() && s.followsOverdueTry(v)
 }

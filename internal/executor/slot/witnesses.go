@@ -41,7 +41,7 @@ func (s *Slot) TakenWith(pending order.Nonce) { s.witnesses.pooled = s.Order.Non
 func (s *Slot) restsOnOneWord(v *View) bool {
 	w := &s.witnesses
 	words := max(bits.OnesCount64(w.took), bits.OnesCount64(w.refused))
-	if s.followsOverdueTry() && (w.pooled || !v.ShowsPool) {
+	if s.followsOverdueTry(v) && (w.pooled || !v.ShowsPool) {
 		words = bits.OnesCount64(w.took | w.refused)
 	}
 	return w.refused != 0 && words < w.quorum

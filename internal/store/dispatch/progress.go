@@ -100,6 +100,22 @@ func (l *Leader) earliestCalls(c *chainState) map[order.TagHash]uint64 {
 	return p.earliest
 }
 
+// lastNoopOfMember returns wire.Progress.LastNoop. The slot's order may be nil.
+func (l *Leader) lastNoopOfMember(o *order.Order) uint64 {
+	if o == nil || !o.IsCarrier() || len(o.Manifest.Members) != 1 {
+		return 0
+	}
+	tries := l.ledger.Order(o.Manifest.Members[0].Key).Tries
+	if len(tries) == 0 {
+		return 0
+	}
+	last := &tries[len(tries)-1]
+	if noop := l.ledger.At(last.Slot); last.Inclusion.Outcome == order.NoopMined && noop != nil && noop.Failure != nil && noop.Failure.Reason.IsForTime() {
+		return last.Inclusion.Block.Number
+	}
+	return 0
+}
+
 // progressOf returns what a lane's holder has yet to be told, or nil.
 func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 	c := ln.chain
@@ -116,6 +132,7 @@ func (l *Leader) progressOf(ln *laneState) *wire.Progress {
 	if ln.attached {
 		p.Stall, p.Wall = new(l.ledger.Stall(ln.id)), l.stamp().Wall
 	}
+	p.LastNoop = l.lastNoopOfMember(l.ledger.At(order.Slot{Lane: ln.id, Nonce: ln.state.Mined}))
 	p.Vacant = l.ledger.Vacant(ln.id, maxVacant)
 	earliest, reopened := l.earliestCalls(c), sync.OnceValue(func() bool { return l.ledger.Reopened(c.state.ID) })
 	for i, slot := range l.outlinesUntil(ln, ln.state.Next) {
