@@ -39,7 +39,11 @@ func (t *LastingTest) Amend(result Result, answers []chain.Answer) Result {
 	if t == nil || !result.Passed {
 		return result
 	}
-	switch run := onSharedBlock(&answers[t.at]); {
+	run := &answers[t.at]
+	if run.Status == chain.Answered && run.Earlier != nil { // That is the block which two endpoints have.
+		run = &run.Earlier.Answer
+	}
+	switch {
 	case run.Status == chain.Reverted:
 		return Unfed(chain.UpdateRefuses(t.feed, fmt.Sprintf("it would fail in the next block, %d s after the newest", t.ahead)))
 	case run.Status != chain.Answered:
@@ -48,14 +52,6 @@ func (t *LastingTest) Amend(result Result, answers []chain.Answer) Result {
 		return unknown("only one RPC endpoint has run the update call of source %q at the next block's time, which needs %s", t.feed.Source, chain.TimeOverride)
 	}
 	return result
-}
-
-// onSharedBlock returns the answer to a run that has not failed, on the block which two endpoints have.
-func onSharedBlock(run *chain.Answer) *chain.Answer {
-	if run.Status == chain.Answered && run.Earlier != nil {
-		return &run.Earlier.Answer
-	}
-	return run
 }
 
 // CarriedTest is a LastingTest for a guarded order. The lens makes its updates, from where the guard stands.
@@ -81,7 +77,7 @@ func (t *CarriedTest) Amend(result Result, answers []chain.Answer) Result {
 	if t == nil || !result.Passed {
 		return result
 	}
-	if run := onSharedBlock(&answers[t.at]); run.UpdateFailed && !run.Short {
+	if run := &answers[t.at]; run.UpdateFailed && run.Agreed {
 		return Unfed(fmt.Sprintf("in the next block, %d s after the newest, %s", t.ahead, run.Detail))
 	}
 	return result

@@ -25,8 +25,6 @@ var errNoTimeOverride = errors.New("the RPC endpoint does not obey " + chain.Tim
 // timeEcho returns its block's timestamp. A test assembles it.
 var timeEcho = common.FromHex("4260005260206000f3")
 
-var noTimeOverride = chain.Answer{Limit: chain.NoMethod, Detail: errNoTimeOverride.Error()}
-
 func isAhead(q *chain.Query) bool { return q.Time != 0 }
 
 // timed writes a call that runs at q.Time.
@@ -63,10 +61,8 @@ func (c *Client) queryAhead(ctx context.Context, e *remote, at order.BlockRef, q
 		c.locked(func(now time.Time) { e.NoteTimeOverride(obeyed, began, now) })
 	}
 	var lack chain.Answer
-	if _, failedWhole := errors.AsType[statusError](err); failedWhole && !excused && !obeyed {
-		return c.queryWithoutTime(ctx, e, at, queries, canaries)
-	} else if echoed.Status != chain.Unknown || echoed.Detail != "" && !excused {
-		lack = noTimeOverride
+	if echoed.Status != chain.Unknown || echoed.Detail != "" && !excused {
+		lack = chain.Answer{Limit: chain.NoMethod, Detail: errNoTimeOverride.Error()}
 	}
 	for i, q := range queries {
 		if isAhead(q) && !obeyed {
@@ -74,21 +70,6 @@ func (c *Client) queryAhead(ctx context.Context, e *remote, at order.BlockRef, q
 		}
 	}
 	return answers, err
-}
-
-// queryWithoutTime asks the other queries, since a carrier needs no run at a later time.
-func (c *Client) queryWithoutTime(ctx context.Context, e *remote, at order.BlockRef, queries []*chain.Query, canaries []canary) ([]chain.Answer, error) {
-	answers, err := c.queryWithAnyTip(ctx, e, at, slices.DeleteFunc(slices.Clone(queries), isAhead), canaries)
-	var lack chain.Answer
-	if slices.ContainsFunc(answers, func(a chain.Answer) bool { return a.Status != chain.Unknown }) {
-		lack = noTimeOverride
-	}
-	for i, q := range queries {
-		if isAhead(q) {
-			answers = slices.Insert(answers, i, lack)
-		}
-	}
-	return answers, cmp.Or(err, errNoTimeOverride)
 }
 
 // TryTimeOverride finds whether an endpoint runs a call at a later time.

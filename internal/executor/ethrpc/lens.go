@@ -92,12 +92,13 @@ type visit []glance
 // lensCall is some visits that are made together.
 type lensCall []visit
 
-// byStand divides glances into those that may share calls. The glances of a company follow each other.
-func byStand(glances []glance) (groups [][]glance) {
+// lensCallsOf divides glances into as few calls as may be.
+func lensCallsOf(glances []glance) (calls []lensCall) {
 	for _, group := range grouped(glances, func(g *glance) stand { return g.company.stand }) {
-		groups = append(groups, slices.Concat(grouped(group, func(g *glance) company { return g.company })...))
+		byCompany := slices.Concat(grouped(group, func(g *glance) company { return g.company })...)
+		calls = append(calls, inLensCalls(byCompany, contracts.MaxViews)...)
 	}
-	return groups
+	return calls
 }
 
 func grouped[K comparable](glances []glance, key func(*glance) K) (groups [][]glance) {
@@ -284,10 +285,7 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 		}
 	}
 	var failure error
-	var calls []lensCall
-	for _, group := range byStand(glances) {
-		calls = append(calls, inLensCalls(group, contracts.MaxViews)...)
-	}
+	calls := lensCallsOf(glances)
 	for ; len(calls) > 0; others, canaries = nil, nil {
 		if call := calls[0]; len(others)+len(calls) == 1 && call.mayTestInside(e) {
 			if unreached, settled, err := c.queryTestedInside(ctx, e, at, call, answers); settled {

@@ -29,6 +29,9 @@ func (c *Client) Read(ctx context.Context, at order.BlockRef, queries []chain.Qu
 
 // Check is Read for what a signature rests on, which must be made within maxAge of now.
 func (c *Client) Check(ctx context.Context, at order.BlockRef, queries []chain.Query, maxAge time.Duration) []chain.Answer {
+	if slices.ContainsFunc(queries, isForecast) {
+		return c.checkWithForecasts(ctx, at, queries, maxAge)
+	}
 	return c.inParts(ctx, endpoint.Check, at, queries, maxAge)
 }
 
