@@ -25,11 +25,12 @@ func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, sha
 	load := &wire.Load{Block: block.Number, Time: block.Time, BaseFee: block.BaseFee, GasLimit: block.GasLimit, GasUsed: block.GasUsed}
 	var bids []wire.Bid
 	var shards []int
+	var ownGas uint64
 	for _, p := range payments {
 		tip := p.Price - min(p.Price, block.BaseFee)
 		switch shard, ours := shardOf[p.From]; {
 		case signers[p.From]:
-			load.OurGas += p.Gas
+			load.OurGas, ownGas = load.OurGas+p.Gas, ownGas+p.Gas
 		case ours:
 			if len(shards) == 0 || tip < load.ShardsTip {
 				load.ShardsTip = tip
@@ -42,6 +43,9 @@ func LoadOf(block Head, payments []Payment, signers map[common.Address]bool, sha
 		case p.Gas > 0:
 			bids = append(bids, wire.Bid{Tip: tip, Gas: p.Gas})
 		}
+	}
+	if ownGas > load.OurGas/2 { // They got in only what they had raised past this shard's tip. To match that would be to bid against ourselves.
+		load.ShardsTip = 0
 	}
 	// Under some forks, receipts add up to more than the header shows.
 	load.OurGas, load.OtherShards, load.Bids = min(load.OurGas, load.GasUsed), len(shards), merged(bids)

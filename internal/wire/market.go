@@ -20,9 +20,9 @@ type Load struct {
 	// Bids are everyone else's transactions, the highest tip first. Neighbours may be merged under their lowest tip.
 	// They may be left out if others used under a twentieth of the block.
 	Bids []Bid
-	// ShardsTip is the lowest tip that the other shards paid, or zero if none is known.
+	// ShardsTip is the lowest tip that the other shards paid, or zero if none is known or this shard used more gas than they.
 	ShardsTip uint64
-	// ShardsTop is the highest.
+	// ShardsTop is the highest that they paid.
 	ShardsTop uint64
 }
 

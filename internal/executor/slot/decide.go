@@ -161,6 +161,9 @@ func (l *Line) bump(s *Slot, v *View) Action {
 		rounds := (l.plannedBlocks(s, v)-1)/l.spacing(s, v) + 1
 		want.Tip = max(want.Tip, towards(want.Tip/2, limit, replacementsLeft(last.Cap, limit, rounds)))
 	}
+	if s.Order.FillsFence() { // Blocks take equal tips as they came, so a bump would cost it its place. A wei for each second keeps that.
+		want.Tip = add(want.Tip, uint64(max(l.age(s, v), 0)/time.Second))
+	}
 	mostTip := l.mostTip(s, v)
 	if action.Raise && outbid(want.Tip) > mostTip {
 		want.Tip = max(mostTip, market)
