@@ -127,3 +127,8 @@ One of 80 seeds of `TestGuardedMarkets` from 730001 left a gap at 013f2c06, and 
 
 The gaps and early no-ops above were of a clock that [has been replaced](wall-clock.md). A price between the two ceilings now leaves no gap, as `TestALineIsClearedInTimeAtATipBetweenTheCeilings` and its sibling show.
 The two seeds in which an order passed an urgent one were never traced, and draw other runs now. That showed in none of 1,200 new seeds, which is too few to rule it out.
+
+## With a finality of minutes
+
+`TestSeedsFarFromFinal` plays the simulation's storms on chains whose blocks are final after three minutes, or what `-finality` says. That lasts until the storm's own blocks are final, with every judge on, and each gap timed. The recovery is then timed with quick finality, so it does not judge how long an order waits for several finalities in turn.
+CI plays eight such seeds. The first 60 plain and 60 guarded ones passed. The scenarios on real processes are eased as before, so the bug stays open.

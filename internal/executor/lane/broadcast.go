@@ -383,9 +383,8 @@ func (l *Lane) noteClasses(sent *send, result *chain.Sent) (refused bool) {
 			}
 			class = chain.Unanswered
 		}
-		if s.Witnessed(result.Witness(i), class); class == chain.Acknowledged && result.HasPending {
-			s.TakenWith(result.Pending)
-		}
+		s.Witnessed(result.Witness(i), class)
+		s.AnsweredWith(class, result.Pending)
 		switch l.noteClass(s.openSlot, class); s.Complaint {
 		case chain.Acknowledged, chain.Doubtful, chain.NonceLow, chain.SlotHeld:
 			b.reached = max(b.reached, s.Order.Nonce+1)

@@ -33,8 +33,12 @@ func (s *Slot) Witnessed(by chain.Witness, class chain.Class) {
 	}
 }
 
-// TakenWith takes the pending nonce of a node that has just acknowledged the slot's attempt.
-func (s *Slot) TakenWith(pending order.Nonce) { s.witnesses.pooled = s.Order.Nonce < pending }
+// AnsweredWith takes the pending nonce, or zero, that came with a node's answer for the slot's attempt.
+func (s *Slot) AnsweredWith(class chain.Class, pending order.Nonce) {
+	if class == chain.Acknowledged {
+		s.witnesses.pooled = s.Order.Nonce < pending
+	}
+}
 
 // restsOnOneWord reports whether the call has been refused, and no quorum has either refused or taken it. So it may have met only one
 // node's own limit. If its last try ran out of time too, a node that keeps it counts with one that refuses it, or it would never end.
