@@ -29,8 +29,6 @@ type lapse struct {
 	spent float64
 	// excess is the units that have lately got through beyond any limit that is alike.
 	excess float64
-	// over is those beyond a tenth more than was found.
-	over float64
 	// bound means that orders have waited for the limit while no call was refused.
 	bound bool
 }
@@ -48,12 +46,6 @@ func (l *lapse) raise(through, worth float64) {
 func (e *estimate) review(round tally, held demand, lasted time.Duration, now time.Time) {
 	l, most := &e.lapse, alike*e.found
 	l.excess = max(l.excess+round.through-most*lasted.Seconds(), 0)
-	if l.over = max(l.over+round.through-1.1*e.found*lasted.Seconds(), 0); round.refused > 0 || e.found == 0 {
-		l.over = 0
-	}
-	if l.over > e.found && !l.hasCome() { // No quota of that size saves up so much in a second, so it grows six times as fast.
-		e.foundAt = e.foundAt.Add(-5 * lasted)
-	}
 	if held.sends {
 		l.neededAt = now.Add(sendsSettle)
 	} else if (round.refused > 0 || held.orders) && now.After(l.neededAt) {
