@@ -76,6 +76,8 @@ type rotation struct {
 	trial    part
 	// now is when the triggers were last read.
 	now time.Duration
+	// turnAt is the block of the last turn.
+	turnAt order.BlockRef
 }
 
 // wants reports whether a trigger of guarded orders is to join for its function's sake.
@@ -124,7 +126,8 @@ func (r *rotation) remove(one *probe) {
 }
 
 // next returns the list whose first trigger is to be compared now, or nil. The one that fell due first goes first.
-func (r *rotation) next(now time.Duration) *[]*probe {
+// With early, places that are left go to those that are due next.
+func (r *rotation) next(now time.Duration, early bool) *[]*probe {
 	oldIsDue := len(r.compared) > 0 && r.compared[0].dueAt <= now
 	switch {
 	case len(r.firsts) > 0:
@@ -133,7 +136,7 @@ func (r *rotation) next(now time.Duration) *[]*probe {
 		return nil
 	case len(r.fresh) > 0 && (!oldIsDue || r.fresh[0].dueAt < r.compared[0].dueAt):
 		return &r.fresh
-	case oldIsDue:
+	case oldIsDue, early && len(r.compared) > 0 && r.compared[0].dueAt < now+comparePeriod:
 		return &r.compared
 	}
 	return nil
@@ -202,7 +205,7 @@ func (r *rotation) tryReverted(source Source, at order.BlockRef) {
 }
 
 // begin starts a trial and a turn, if they are due and not running. A turn's triggers share a read, but for those that one has left unanswered.
-func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
+func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration, spare bool) {
 	r.tryReverted(source, at)
 	r.now = now
 	if len(r.turn) > 0 {
@@ -210,7 +213,7 @@ func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
 	}
 	var together []*probe
 	for len(r.turn)+len(together) < turnSize {
-		list := r.next(now)
+		list := r.next(now, spare && at != r.turnAt)
 		if list == nil {
 			break
 		}
@@ -229,7 +232,7 @@ func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
 		r.turn = append(r.turn, compare(source, at, together...))
 	}
 	if len(r.turn) > 0 {
-		r.nextAt = now + turnPeriod
+		r.nextAt, r.turnAt = now+turnPeriod, at
 	}
 }
 
