@@ -162,7 +162,7 @@ func (p *probes) read(ctx context.Context, source Source, seen *wire.Observation
 	p.collectSwept(seen)
 	p.startSweep(source, seen)
 	p.reportBook(seen)
-	p.rotation.begin(source, seen.At, now, !p.sweep.backlog && now >= p.thriftyUntil)
+	p.rotation.begin(source, seen.At, now)
 }
 
 func (p *probes) readPrompt(ctx context.Context, source Source, seen *wire.Observation) {

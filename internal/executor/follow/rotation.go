@@ -76,8 +76,6 @@ type rotation struct {
 	trial    part
 	// now is when the triggers were last read.
 	now time.Duration
-	// turnAt is the block of the last turn.
-	turnAt order.BlockRef
 }
 
 // wants reports whether a trigger of guarded orders is to join for its function's sake.
@@ -126,8 +124,7 @@ func (r *rotation) remove(one *probe) {
 }
 
 // next returns the list whose first trigger is to be compared now, or nil. The one that fell due first goes first.
-// With early, places that are left go to those that are due next.
-func (r *rotation) next(now time.Duration, early bool) *[]*probe {
+func (r *rotation) next(now time.Duration) *[]*probe {
 	oldIsDue := len(r.compared) > 0 && r.compared[0].dueAt <= now
 	switch {
 	case len(r.firsts) > 0:
@@ -136,7 +133,7 @@ func (r *rotation) next(now time.Duration, early bool) *[]*probe {
 		return nil
 	case len(r.fresh) > 0 && (!oldIsDue || r.fresh[0].dueAt < r.compared[0].dueAt):
 		return &r.fresh
-	case oldIsDue, early && len(r.compared) > 0 && r.compared[0].dueAt < now+comparePeriod:
+	case oldIsDue:
 		return &r.compared
 	}
 	return nil
@@ -205,7 +202,7 @@ func (r *rotation) tryReverted(source Source, at order.BlockRef) {
 }
 
 // begin starts a trial and a turn, if they are due and not running. A turn's triggers share a read, but for those that one has left unanswered.
-func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration, spare bool) {
+func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration) {
 	r.tryReverted(source, at)
 	r.now = now
 	if len(r.turn) > 0 {
@@ -213,7 +210,7 @@ func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration, sp
 	}
 	var together []*probe
 	for len(r.turn)+len(together) < turnSize {
-		list := r.next(now, spare && at != r.turnAt)
+		list := r.next(now)
 		if list == nil {
 			break
 		}
@@ -232,7 +229,7 @@ func (r *rotation) begin(source Source, at order.BlockRef, now time.Duration, sp
 		r.turn = append(r.turn, compare(source, at, together...))
 	}
 	if len(r.turn) > 0 {
-		r.nextAt, r.turnAt = now+turnPeriod, at
+		r.nextAt = now + turnPeriod
 	}
 }
 
