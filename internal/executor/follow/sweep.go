@@ -14,7 +14,7 @@ import (
 
 const (
 	// sweepPeriod is the longest that a probe waits for its next read, if the endpoints keep up.
-	sweepPeriod = time.Second
+	sweepPeriod = 6 * time.Second
 	// Probes fall due in dueSteps steps of a round, so that their reads are full.
 	dueSteps = 6
 	// retryPeriod is the wait of one that has fired no order although it holds, or whose endpoint was behind.
@@ -80,7 +80,7 @@ func newSweep() sweep {
 			partSize: partSize, window: parts * partSize, pace: time.Second / time.Duration(perSecond),
 		}
 	}
-	return sweep{inLens: newRound(lensPart, 32, 2500), outOfLens: newRound(maxFollowedCalls, 4, 100)}
+	return sweep{inLens: newRound(lensPart, 8, 2500), outOfLens: newRound(maxFollowedCalls, 4, 100)}
 }
 
 func (r *round) period() time.Duration { return min(time.Duration(r.size)*r.pace, sweepPeriod) }
