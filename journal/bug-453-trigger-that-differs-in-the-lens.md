@@ -17,3 +17,20 @@
 ## Is there no fix?
 
 A reviewer had argued that there is none. A second reader, a model, tried to break that. **It does not hold.** Comparing a small book more often passed the test. A lens that stood at address zero would also give a trigger the same `msg.sender` both ways, which is the usual cause. A trigger that looks at its gas, or at its caller's code, would still differ.
+
+## Built again, and not kept
+
+A turn's spare places went to the triggers that were due next, but only at a new block, and not in a backlog or after a read had lacked quota (HASH453). The bug's test passed.
+
+| Triggers | Direct calls in four minutes, by the old rule | Measured with the new | Longest wait by the rule, before and after |
+|---|---|---|---|
+| 1 | 4 | 60 | 60 s, 4 s |
+| 32 | 128 | 1,920 | 60 s, 4 s |
+| 200 | 800 | 1,920 | 60 s, 28 s |
+| 480 | 1,920 | 1,920 | 60 s either way |
+| 1,000 | 1,920 | 1,920 | 125 s either way |
+
+Each such call goes to two endpoints. So every book of 32 plain triggers or more would pay 16 calls a second at rest, or 1.4 million a day, for a rare kind of trigger. A large book, whose wait is longest, gains nothing.
+It also failed `TestGuardedTriggersAreComparedOnlyOnceForEachFunction`, which leaving guarded triggers out would mend. Runs behind small quotas showed nothing either way, since the simulation charges each view as a call.
+
+**Left to try.** The lens could stay at its address, and make its calls through code that is put at address zero. That would take no more calls at any size, and remove the usual cause. It changes the contract, guarded views would have to keep their sender, and nobody has tried whether providers allow code there.

@@ -1,11 +1,16 @@
 # Bug 930: a target that refuses even an empty object is not pruned
 
-**Found by** a developer, a model, as what remains of [bug 949](bug-949-a-target-with-no-room-at-all.md). **Open.**
+**Found by** a developer, a model, as what remained of [bug 949](bug-949-a-target-with-no-room-at-all.md). **Fixed.**
 
-**How it shows.** A disk has no inodes left, or a quota refuses every write. Objects that have passed `keep` since the last write are not deleted, so the backup does not catch up. `backup_late` warns with the cause. Making room for one log, or lowering `keep`, ends it.
+**How it showed.** A disk had no inodes left, or a quota refused every write. Objects that had passed `keep` since the last write were not deleted, so the backup did not catch up.
 
-**Cause.** The backup learns the target's time only by writing to it.
+**Cause.** The backup learnt the target's time only by writing an object to it.
 
-**Why it is open.** The host's clock may be wrong, and a deletion cannot be undone. A bucket's `Date` header would do, but a directory has nothing like it. That was not built.
+**Fix.** A target now tells its time without one. A bucket's is the `Date` of its last successful reply. A directory is touched with no time given, so that the file system supplies it, and that takes no inode.
+While the target refuses a log or a label, age counts back from that time. The empty object `clock` is gone.
 
-**Test.** `TestOpenBug930ATargetThatRefusesEvenAnEmptyObjectIsPruned`.
+A `Date` may be a gateway's, and a deletion cannot be undone. So the earlier of the target's time and the host's counts, and both must be wrong for anything to go early. For a local disk they are one clock, as they were.
+
+**Cost.** A target that takes deletions and refuses writes for any other reason is pruned too, down to `keep` and the two newest bases. A bucket that sends no `Date` is not pruned while it is full.
+
+**Tests.** `TestATargetThatRefusesEvenAnEmptyObjectIsPruned` was the open test. `TestAFullTargetLosesNothingUnlessBothClocksSayThatItIsOld` has a wrong clock on either side. It was not tried on a file server, or on a real bucket with a quota.

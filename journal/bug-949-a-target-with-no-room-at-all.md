@@ -1,6 +1,6 @@
 # Bug 949: a target with no room for one log was never pruned
 
-**Found by** an independent tester, a model. **Fixed,** but for [bug 930](bug-930-a-target-that-refuses-an-empty-object.md).
+**Found by** an independent tester, a model. **Fixed.** The fix of [bug 930](bug-930-a-target-that-refuses-an-empty-object.md) has since replaced the empty object that is described here.
 
 **How it showed.** The backup was away for longer than `keep`, and its target filled to the last byte. Once back it deleted nothing, though a base and 10 MiB of logs were past `keep`. `backup_late` warned, and a restore lacked all since the outage.
 

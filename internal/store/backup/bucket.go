@@ -45,6 +45,22 @@ type bucket struct {
 	// silence, unless zero, replaces downloadSilence.
 	silence time.Duration
 	repeats atomic.Uint64
+	dated   dated
+}
+
+// dated is a transport that keeps the date of the last reply that was a success.
+type dated struct {
+	*http.Transport
+	last atomic.Value
+}
+
+func (d *dated) RoundTrip(request *http.Request) (*http.Response, error) {
+	reply, err := d.Transport.RoundTrip(request)
+	if err == nil && reply.StatusCode/100 == 2 {
+		date, _ := http.ParseTime(reply.Header.Get("Date")) // It is zero if there is none.
+		d.last.Store(date)
+	}
+	return reply, err
 }
 
 // signed gives an error where the library would go on without credentials.
@@ -93,7 +109,10 @@ func openBucket(text string, reading bool) (*bucket, error) {
 	}
 	options := minio.Options{
 		Creds: credentials.New(source), Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: tries,
+		Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: tries, Transport: &b.dated,
+	}
+	if b.dated.Transport, err = minio.DefaultTransport(options.Secure); err != nil {
+		return nil, err
 	}
 	if b.client, err = minio.New(endpoint.Host, &options); err != nil {
 		return nil, err
@@ -197,6 +216,11 @@ func (b *bucket) list(ctx context.Context, prefix string) (listed []Stored, err 
 		listed = append(listed, Stored{strings.TrimPrefix(info.Key, b.prefix), info.Size, info.LastModified})
 	}
 	return listed, context.Cause(ctx) // The library ends a listing early without a word when ctx ends.
+}
+
+func (b *bucket) Clock() time.Time {
+	date, _ := b.dated.last.Load().(time.Time)
+	return date
 }
 
 func (*bucket) ListingLag() time.Duration { return listingLag }

@@ -15,8 +15,6 @@ const (
 	maxReplayObjects = int(24 * time.Hour / logPeriod)
 	// basesKept are kept whatever their age, with their logs, so that one damaged base loses nothing.
 	basesKept = 2
-	// clockName is that of an empty object, which tells the target's time when nothing else fits there.
-	clockName = "clock"
 )
 
 // catalog is what a shelf holds.
@@ -26,8 +24,8 @@ type catalog struct {
 	// foreign are the names that no backup gives. They are left alone.
 	foreign    []string
 	unfinished []Stored
-	// clock is zero if there is none.
-	clock Stored
+	// refusedAt, unless zero, is the target's time, at which it was refusing what would have been its newest object.
+	refusedAt time.Time
 }
 
 // series lists its bases and its logs by index. Logs overlap if two processes wrote at once, or version 4 lost a reply.
@@ -54,9 +52,7 @@ func catalogOf(prefix string, listed []Stored) *catalog {
 	}
 	slices.SortFunc(listed, func(a, b Stored) int { return cmp.Compare(a.Name, b.Name) }) // Indexes have a fixed width.
 	for _, stored := range listed {
-		if stored.Name == prefix+clockName {
-			c.clock = stored
-		} else if o, ok := parseObject(prefix, stored); ok {
+		if o, ok := parseObject(prefix, stored); ok {
 			of(o.series).add(o)
 		} else if l, ok := parseLabel(prefix, stored); ok {
 			of(l.series).label = &l
@@ -166,8 +162,8 @@ func (c *catalog) latest() (latest time.Time) {
 // first those of own, since a newer series may be another writer's.
 func (c *catalog) expired(keep time.Duration, own seriesID) (names []string) {
 	latest := c.latest()
-	if c.clock.Modified.After(latest) {
-		latest = c.clock.Modified
+	if c.refusedAt.After(latest) {
+		latest = c.refusedAt
 	}
 	young := func(o object) bool { return latest.Sub(o.Modified) < keep }
 	var logs []string
@@ -201,9 +197,6 @@ func (c *catalog) expired(keep time.Duration, own seriesID) (names []string) {
 		if !young(object{Stored: stored}) {
 			logs = append(logs, stored.Name)
 		}
-	}
-	if c.clock.Name != "" && !young(object{Stored: c.clock}) {
-		logs = append(logs, c.clock.Name)
 	}
 	return append(names, logs...)
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/kestrel-perps/kestrel/internal/store/replica/wal"
 )
@@ -78,6 +79,16 @@ func (d directory) List(_ context.Context, prefix string) (listed []Stored, err 
 		return err
 	})
 	return listed, err
+}
+
+// Clock has the file system date the directory, which a file server does by its own clock.
+func (d directory) Clock() time.Time {
+	_ = unix.Utimes(string(d), nil) // If that fails, an earlier time is read.
+	info, err := os.Stat(string(d))
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
 }
 
 func (directory) Repeats() uint64 { return 0 }

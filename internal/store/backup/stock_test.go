@@ -319,6 +319,8 @@ type kept struct {
 
 func newMemory() *memory { return &memory{objects: map[string]kept{}} }
 
+func (*memory) Clock() time.Time { return time.Now() }
+
 func (m *memory) Put(_ context.Context, name string, content *io.SectionReader) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()

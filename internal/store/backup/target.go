@@ -27,6 +27,8 @@ type Target interface {
 	List(ctx context.Context, prefix string) ([]Stored, error)
 	// ListingLag is how long a reader waits for an object that it knows of to be listed.
 	ListingLag() time.Duration
+	// Clock returns the target's time as of the last listing or later, or zero if it does not tell. That takes no room there.
+	Clock() time.Time
 	// Delete succeeds if there is no such object.
 	Delete(ctx context.Context, name string) error
 	// Pin returns what tells later whether the target is still the same place. A mount point without its volume is not.

@@ -275,11 +275,11 @@ func (u *upkeep) list(ctx context.Context) (_ *catalog, _ *stock, failure error)
 		}
 	}()
 	u.listAt = time.Now().Add(listPeriod)
-	u.stampIfUnwritten(ctx)
 	found, err := u.shelf.catalog(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
+	found.refusedAt = u.refusedAt()
 	stock, err := u.shelf.stock(ctx)
 	if err != nil {
 		return nil, nil, err

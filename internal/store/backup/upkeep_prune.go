@@ -51,16 +51,16 @@ func (u *upkeep) pruneOthers(ctx context.Context, current *series) error {
 	return u.prune(ctx, found, stock, expired)
 }
 
-// stampIfUnwritten has objects age as if the log that the target refuses had been written, since only their going may make room for it.
-func (u *upkeep) stampIfUnwritten(ctx context.Context) {
+// refusedAt has objects age as if the log that the target refuses had been written, since only their going may make room for it.
+func (u *upkeep) refusedAt() time.Time {
 	u.mu.Lock()
 	unwritten := u.unwritten
 	u.mu.Unlock()
-	if unwritten {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		_ = u.shelf.Put(ctx, u.shelf.prefix+clockName, sectionOf(nil)) // The log's failure is reported already.
+	if !unwritten {
+		return time.Time{}
 	}
+	// The target's word may be a gateway's, and a deletion cannot be undone. So the host must agree that it is that late.
+	return slices.MinFunc([]time.Time{u.shelf.Clock(), time.Now()}, time.Time.Compare)
 }
 
 func (u *upkeep) delete(ctx context.Context, names []string) error {
