@@ -27,7 +27,7 @@ The sweep's period was shortened for the test's book, with no bound from a quota
 |---|---|---|---|---|
 | 6 s, as it is | 18 | 17 | 21% | 9 |
 | 3 s | 16 | 32 | 36% | 9 |
-| 1 s, with four times as many reads out (HASH452) | 0 | 87 | 96% | 227 |
+| 1 s, with four times as many reads out (c2b70418) | 0 | 87 | 96% | 227 |
 | 0.8 s, likewise | 4 | 107 | 121% | 3,600 |
 
 A second passes the bug's test, and 87 calls fit in most quotas. But a quota counts calls, and what runs out here is gas, of which a stated quota says nothing. The stops that are likeliest to fire would be later at every block, and a slightly slower provider would be [swamped](bug-170-sweep-swamps-an-endpoint.md).

@@ -20,7 +20,7 @@ A reviewer had argued that there is none. A second reader, a model, tried to bre
 
 ## Built again, and not kept
 
-A turn's spare places went to the triggers that were due next, but only at a new block, and not in a backlog or after a read had lacked quota (HASH453). The bug's test passed.
+A turn's spare places went to the triggers that were due next, but only at a new block, and not in a backlog or after a read had lacked quota (0d48e5d3). The bug's test passed.
 
 | Triggers | Direct calls in four minutes, by the old rule | Measured with the new | Longest wait by the rule, before and after |
 |---|---|---|---|

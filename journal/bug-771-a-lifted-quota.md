@@ -27,7 +27,7 @@ In the package's model, three quotas of 10,000 units a second were raised tenfol
 | Grow four times as fast, once about a fifth over what was found | 7 to 14 | 377 | That of few refusals |
 | Once one has doubled, let the others go together | 16 to 24 | 110 | |
 | Grow six times as fast, once the provider has taken a quarter of a second's units too many | 6 to 14 | 658 | That of using most of a quota |
-| The same, after a whole second's units (HASH771) | 11 to 19 | 110 | |
+| The same, after a whole second's units (76a813b4) | 11 to 19 | 110 | |
 
 Only the last gains without that cost, since the model's provider saves up just one second's units. But it does not pass the bug's test, and it overshoots where a provider saves up more.
 With 2 s saved, refusals rose by 2 to 32% over three sizes of quota. With 5 s, they went from 38 to 88, 295 to 267, and 791 to 924. Each figure is of one run.

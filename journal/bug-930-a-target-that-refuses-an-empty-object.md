@@ -14,3 +14,5 @@ A `Date` may be a gateway's, and a deletion cannot be undone. So the earlier of 
 **Cost.** A target that takes deletions and refuses writes for any other reason is pruned too, down to `keep` and the two newest bases. A bucket that sends no `Date` is not pruned while it is full.
 
 **Tests.** `TestATargetThatRefusesEvenAnEmptyObjectIsPruned` was the open test. `TestAFullTargetLosesNothingUnlessBothClocksSayThatItIsOld` has a wrong clock on either side. It was not tried on a file server, or on a real bucket with a quota.
+
+On real processes, with a file system that had no inode left, a restore had 20 of 20 late orders, and none before the fix. That target later filled again and warned, since it had fewer inodes than `keep` needs. Bug 949's case still passes.
