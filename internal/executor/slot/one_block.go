@@ -3,8 +3,11 @@ package slot
 // If three blocks do not fit in the promise, a call may get only one, so that its no-op has the second. Its order's next try then stands in
 // for the block that it missed. See journal/bug-386-blocks-slower-than-20-seconds.md.
 
-// holdsOnlyTwo reports whether the promise holds two blocks, and no third. Slower ones are past saving.
-func (b *beat) holdsOnlyTwo(v *View) bool { return promise/b.pace(v) == 2 }
+// holdsOnlyTwo reports whether the promise holds two blocks, and no third. They must leave a call time to reach its own, or a sound one
+// would be given up. Slower ones are past saving.
+func (b *beat) holdsOnlyTwo(v *View) bool {
+	return 3*b.pace(v) > promise && 2*b.pace(v)+actsWithin <= promise
+}
 
 // makesUpForABlock reports whether a call goes on where a try with one block left off. It is raised at once, and one block may blame it.
 func (l *Line) makesUpForABlock(s *Slot, v *View) bool {

@@ -11,7 +11,7 @@ import (
 // onSlowestBlocks runs a script on blocks of which three do not fit in the 60 s, from several moments between two.
 func onSlowestBlocks(t *testing.T, script func(w *world, c *modelChain)) {
 	t.Helper()
-	for _, pace := range []time.Duration{21 * time.Second, 30 * time.Second} {
+	for _, pace := range []time.Duration{21 * time.Second, 29 * time.Second} {
 		for _, phase := range []time.Duration{0, pace * 9 / 10} {
 			t.Run(fmt.Sprint(pace, "/", phase), func(t *testing.T) {
 				pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
@@ -63,4 +63,18 @@ func TestACallThatNeedsAHigherTipTradesOnTheSlowestBlocks(t *testing.T) {
 		w.until(time.Hour, func() bool { return w.order(spec).Ended() })
 		w.confirms(spec)
 	})
+}
+
+func TestASoundCallThatIsTooLateForOneOfTheSlowestBlocksGetsTheNext(t *testing.T) {
+	for _, pace := range []time.Duration{29 * time.Second, 30 * time.Second} {
+		t.Run(pace.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, pace, func(w *world, c *modelChain) {
+				w.confirms(w.send(c))
+				w.run(c.head.minedAt + pace - 300*time.Millisecond - w.now)
+				missed := c.head.Number + 1
+				c.shunned = func(*transaction) bool { return c.head.Number < missed }
+				w.runsWithoutNoop(w.send(c))
+			})
+		})
+	}
 }

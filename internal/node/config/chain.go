@@ -28,8 +28,8 @@ const (
 	// noopMargin is how far the no-op's ceiling follows a call's ceiling that is raised alone.
 	noopMargin   = 2
 	maxEndpoints = 16
-	// maxBlockTime leaves a call one block of its 60 s, and its no-op another.
-	maxBlockTime = 30 * time.Second
+	// maxBlockTime leaves a call time to reach one block of its 60 s, and its no-op another.
+	maxBlockTime = 29 * time.Second
 	maxFeeLift   = 1_000_000
 	// maxNodeFeeCap keeps a transaction's fee within 64 bits.
 	maxNodeFeeCap = 10 * params.Ether

@@ -132,7 +132,7 @@ type ChainFile struct {
 
 	// Confirmations makes a block final once this many follow it. Without it, the `finalized` tag decides.
 	Confirmations *uint64 `toml:"confirmations,omitempty"`
-	// BlockTime is the usual time between blocks, up to 30 s.
+	// BlockTime is the usual time between blocks, up to 29 s.
 	BlockTime *Duration `toml:"block_time,omitempty"`
 	// MaxHeadAge is how old the newest block may be before orders wait. It must exceed `block_time`.
 	MaxHeadAge *Duration `toml:"max_head_age,omitempty"`
