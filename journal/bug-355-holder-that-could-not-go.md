@@ -24,9 +24,20 @@ The lowest endpoint's estimate counts, with its margin, and for a minute. That i
 ## An order whose check would fail
 
 One whose precondition or call would fail still held its row, since the cross-check left those out. It is now the whole check, at the followed block or a later one, which has the orders that it follows.
-A confirmed failure takes the order out of its row for 10 s, and ends nothing. A finding is dropped if another of the tag has been signed since, or if only its sender is at fault.
+A second confirmed failure in a row takes the order out of its row for 10 s, and ends nothing. A finding is dropped if another of the tag has been signed since, or if only its sender is at fault.
 The same cross-check runs a call with all the gas, if it has a `max_fee` and no `gas_limit`. That shows whether it can have a gas trial, or must pay for all of `max_gas`.
 
-**Cost.** Every order that holds up others is now cross-checked, and not only stops and those with a `max_fee`. The bound of 16 in each period stays. An order whose condition is false for a moment loses its turn, as it would in an ordinary check.
+**Cost.** Every order that holds up others is now cross-checked, and not only stops and those with a `max_fee`. The bound of 16 in each period stays. An order whose condition is false in two of them loses its turn, as it would in an ordinary check.
 
-**Tests.** `TestAnOrderWhoseCheckWouldFailHoldsNoOtherAndDoesNotEndForIt` was the expected failure, and now also has an election and a holder's end. `TestAnOrderThatCanHaveNoGasTrialIsMeasuredAtAllTheGas` is the lane's. Neither case was run on real processes.
+**Tests.** `TestAnOrderWhoseCheckWouldFailHoldsNoOtherAndDoesNotEndForIt` was the expected failure, and now also has an election and a holder's end. `TestAnOrderThatCanHaveNoGasTrialIsMeasuredAtAllTheGas` is the lane's.
+
+## That fix cost sound orders their turns
+
+An independent tester, a model, found both on real processes. A holder is read all through a finality, so any brief fault met one of its cross-checks.
+
+| Fault | What happened | Now |
+|---|---|---|
+| A reorg dropped the order before it, and a lane saw that before the leader did. | Its precondition was false there. A younger order passed it, and it then failed for good, in 7 of 8 tags. | One failure is not enough. A reorg of its tag voids the earlier one, and calls back a holder that has left. |
+| One endpoint erred on `eth_simulateV1` for 2.5 s. | It was measured at `max_gas`, and priced out of its row. | A lack of trials counts once a lane's measures have shown it for 30 s. |
+
+`TestAHolderLeavesItsRowOnlyForFailuresInARowThatNoReorgExplains` shows the first, and the lane's test above the second.

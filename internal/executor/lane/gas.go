@@ -26,6 +26,7 @@ const (
 
 // gasFacts is what the lane has learnt for choosing gas limits.
 type gasFacts struct {
+	trialless trialless
 	// slotPrice is the gas for filling a storage slot, which is next read at slotPriceAt.
 	slotPrice   uint64
 	slotPriceAt time.Duration

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"time"
+
 	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
@@ -29,9 +31,29 @@ func (l *Lane) measuredGas(c *crossCheckCase, result *check.Result, head *chain.
 	if c.ample != nil {
 		sizing.Fill(&trial, c.ample, c.crossCheck.Check(), answers)
 	}
-	mayHaveTrial := trial.Unanswered != nil && trial.Unanswered.Limit != chain.NoMethod || trial.Ample != nil && trial.Ample.Succeeded && !trial.Lone && !trial.Ample.Floored
-	if limit, _ := sizing.Limit(trial); !mayHaveTrial {
+	isAmple := trial.Ample != nil && !trial.Lone
+	switch limit, _ := sizing.Limit(trial); {
+	case c.item.Spec.MaxFee.IsZero(), trial.Unanswered != nil && trial.Unanswered.Limit != chain.NoMethod:
+	case l.trialless.lasts(!isAmple, l.now), isAmple && (!trial.Ample.Succeeded || trial.Ample.Floored):
 		return max(least, limit)
 	}
 	return least
+}
+
+// trialless is a run of measures for which too few endpoints served a trial. A brief one must cost no order its turn.
+type trialless struct{ first, last time.Duration }
+
+const lastingLack = 30 * time.Second
+
+// lasts takes a measure, and reports whether the lack has lasted.
+func (t *trialless) lasts(lacks bool, now time.Duration) bool {
+	if !lacks {
+		*t = trialless{}
+		return false
+	}
+	if t.first == 0 || now-t.last > lastingLack {
+		t.first = now
+	}
+	t.last = now
+	return now-t.first >= lastingLack
 }

@@ -34,6 +34,8 @@ type group struct {
 	lastFrom common.Address
 	// lender, if set, has stepped aside for its silence, and none has been signed since.
 	lender *Ticket
+	// failedHolders lists those that have left their rows for a failed cross-check, and some that are back.
+	failedHolders []*Ticket
 	// undoneAt is when a reorg last undid one of its orders.
 	undoneAt time.Duration
 }
@@ -184,6 +186,7 @@ func (s *Scheduler) groupsChanged(old, o *order.Order) {
 		if g := s.groups[name]; g != nil {
 			if undone(old, o) {
 				g.undoneAt = s.now.Monotonic
+				s.recallHolders(g)
 			}
 			if o.HasSlot() && !old.HasSlot() {
 				g.kept, g.lender = 0, nil

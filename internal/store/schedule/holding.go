@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ethereum/go-ethereum/params"
@@ -34,16 +35,12 @@ func (t *Ticket) isPricedOut(now time.Duration) bool {
 	return !spec.MaxFee.IsZero() && spec.MaxFee.Float64() < float64(cmp.Or(spec.GasLimit, gas))*float64(t.chain.price())
 }
 
-// hidesItsCost reports whether only a check can show if an order's max_fee is enough.
-func (t *Ticket) hidesItsCost() bool {
-	return t.order.Spec.GasLimit == 0 && !t.order.Spec.MaxFee.IsZero()
-}
-
 // measured takes a finding that an order passes, and of its gas.
 func (s *Scheduler) measured(t *Ticket, finding *wire.Verdict) {
 	if finding.Revision != t.order.Spec.Revision {
 		return
 	}
+	t.failedAsHolder = 0
 	t.passedBehind(s.now.Monotonic)
 	t.leastGas, t.measuredUntil = finding.LeastGas, s.now.Monotonic+setAsideFor
 	if t.state == stayed && t.isPricedOut(s.now.Monotonic) {
@@ -87,7 +84,7 @@ func (s *Scheduler) rereadHolders(c *Chain) {
 func (s *Scheduler) reread(t *Ticket) {
 	c, spec := t.chain, t.order.Spec
 	turn, _ := s.ledger.ItemThrough(t.order, t.guard)
-	item := wire.Item{Order: t.order.ID, Spec: spec, Turn: turn.Turn, LeftGuard: t.order.LeftGuard, Unread: t.unread, Measures: t.state != stayed || t.hidesItsCost()}
+	item := wire.Item{Order: t.order.ID, Spec: spec, Turn: turn.Turn, LeftGuard: t.order.LeftGuard, Unread: t.unread, Measures: true}
 	for _, ln := range c.lanes {
 		if ln.working() && !ln.bars(t) && spec.Allows(ln.state.ID.Signer) {
 			s.host.Hand(&wire.Work{
@@ -99,13 +96,29 @@ func (s *Scheduler) reread(t *Ticket) {
 }
 
 // holderFails takes a stayed order's failed cross-check. That ends nothing, since the order has yet to have its turn.
+// It is read many times in a finality, so only a second failure in a row counts, with no reorg of its tag between them.
 func (s *Scheduler) holderFails(t *Ticket, finding *wire.Verdict, r *rulings) {
 	switch item, _ := s.ledger.ItemThrough(t.order, t.guard); {
 	case finding.Revision != t.order.Spec.Revision:
 	case finding.TriggerFalse && !evidence.MayBeTheSources(finding):
 		s.rule(t, finding, r)
 	case finding.Support == wire.Confirmed && finding.Turn == item.Turn:
+		now, before, g := s.now.Monotonic, t.failedAsHolder, t.tagSeat().group
+		if t.failedAsHolder = now; before <= g.undoneAt || now-before > setAsideFor {
+			return
+		}
 		t.silence = silence{}
-		s.sleep(t, nap{reason: wire.ForCheck, until: s.now.Monotonic + failedHolderRests})
+		s.sleep(t, nap{reason: wire.ForCheck, until: now + failedHolderRests})
+		g.failedHolders = append(slices.DeleteFunc(g.failedHolders, func(u *Ticket) bool { return u == t || !u.awaitsCheck() }), t)
 	}
+}
+
+// recallHolders follows a reorg of one of a group's orders. A lane may have seen that first, and failed them for it.
+func (s *Scheduler) recallHolders(g *group) {
+	for _, t := range g.failedHolders {
+		if t.awaitsCheck() {
+			s.enter(t, ready)
+		}
+	}
+	g.failedHolders = nil
 }

@@ -48,6 +48,8 @@ type Ticket struct {
 	overdue  bool
 	// holds means that its chain's holding lists it.
 	holds bool
+	// failedAsHolder, unless zero, is when it failed its last cross-check while it was stayed.
+	failedAsHolder time.Duration
 	// forLane means that it is stayed until the lane that it names takes orders again.
 	forLane bool
 
