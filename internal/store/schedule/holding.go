@@ -63,13 +63,15 @@ func (h *holding) note(t *Ticket) {
 	}
 }
 
+func (c *Chain) rereadGap() time.Duration { return max(rereadPeriod, c.profile.BlockTime) }
+
 // rereadHolders has a lane cross-check the next of those orders.
 func (s *Scheduler) rereadHolders(c *Chain) {
 	h := &c.holding
 	if s.now.Monotonic < h.nextAt {
 		return
 	}
-	h.nextAt = s.now.Monotonic + max(rereadPeriod, c.profile.BlockTime)
+	h.nextAt = s.now.Monotonic + c.rereadGap()
 	for left, asked := len(h.tickets), 0; left > 0 && asked < mostRereads; left-- {
 		t := h.tickets[0]
 		t.holds, h.tickets[0], h.tickets = false, nil, h.tickets[1:]

@@ -27,8 +27,8 @@ type silence struct {
 	// Its first was at since, and its latest at until.
 	since, until time.Duration
 	keepsPlace   bool
-	// nextPassed spans the cross-checks that the next order of its tag has passed meanwhile.
-	nextPassed struct{ first, last time.Duration }
+	// nextPassed is for how long the next order of its tag has been passing cross-checks meanwhile, and when it last did.
+	nextPassed struct{ span, last time.Duration }
 }
 
 // isSilence reports whether a verdict names no cause that is known to be the order's own.
@@ -70,7 +70,7 @@ func (s *Scheduler) noteSilence(t *Ticket) {
 func (t *Ticket) gotNoVerdict(now time.Duration) {
 	spec, quiet := t.order.Spec, &t.silence
 	quiet.since, quiet.until = cmp.Or(quiet.since, now), now
-	isPatient := quiet.nextPassed.last-quiet.nextPassed.first < orderPatience
+	isPatient := quiet.nextPassed.span < orderPatience
 	quiet.keepsPlace = spec.Exclusive && isPatient && (spec.Trigger == nil || now-quiet.since < stopPatience)
 }
 
@@ -90,7 +90,8 @@ func (t *Ticket) passedBehind(now time.Duration) {
 	}
 	if ahead := first(t.tagSeat().waiting); ahead != nil && ahead.heldBySilence() == t {
 		passed := &ahead.silence.nextPassed
-		passed.first, passed.last = cmp.Or(passed.first, now), now
+		passed.span += min(now-cmp.Or(passed.last, now), 2*t.chain.rereadGap()) // An outage may lie between two.
+		passed.last = now
 	}
 }
 

@@ -255,3 +255,23 @@ func TestAnOrderThatNeedsTheEffectOfASilentOneWaitsForIt(t *testing.T) {
 		t.Errorf("%q ran, and some failed: %v", r.ran(), r.anyFailed())
 	}
 }
+
+// The next order's cross-checks pass just before a long outage and just after it, while the first is still silent.
+func TestAnOutageDoesNotCountAsTimeInWhichTheNextOrderPassed(t *testing.T) {
+	nextIsAnswered, ended := true, false
+	r := newTagRig(3, func(_ *tagRig, place int) *wire.Verdict {
+		if ended || nextIsAnswered && place > 0 {
+			return nil
+		}
+		return noVerdict()
+	})
+	r.run(4)
+	nextIsAnswered = false
+	r.run(20)
+	nextIsAnswered = true
+	r.run(3)
+	ended = true
+	if r.run(2); r.ran() != "012" {
+		t.Errorf("%q ran", r.ran())
+	}
+}
