@@ -13,7 +13,7 @@ None of these then found a fault in Kestrel. Those with a † have a planted vio
 | The soak's load | No chained, appended or urgent order, and no webhook, while builds were mixed | They begin before the upgrade. Watches still begin after it. |
 | The audit's `overhead` † | It counted an order's gas limit twice, and its used gas even with no conditions. So it missed a `fee_limit` that came a try too soon. | The manual's sum |
 | The audit's `checkTold` † | Any fault, even a node's death, excused a wrong block, value or time. | It needs a fault of an endpoint, or of a store's clock. |
-| The simulation's stories | None was judged after a rollback, or in a world that began at version 8. | All are. |
+| The simulation's stories | None was judged after a rollback, or in a world that began at version 8. | All are. Two new seeds then failed, since the judge counted readings that the rollback had lost. It now forgets those. |
 | Its `readingSaved` † | A reading that a leader heard and dropped passed for an outage. | Only one that is lost with its leader does. |
 | Its runs' cancellations † | A block from before the stop was placed owed nothing, and so excused one. | The block may be no older than the run's terms. |
 | Its `hasDisowned` † | A lost block disowned a run for good. | For `max_head_age` after its loss. The block of the run's own trade still counts, since the carrier is then of no use to it. |

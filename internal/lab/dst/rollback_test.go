@@ -53,7 +53,7 @@ func (w *world) mark() *moment {
 	m := &moment{checker: *k, records: map[*record]record{}}
 	then := &m.checker
 	then.byID, then.slots, then.turns, then.lanes = maps.Clone(k.byID), maps.Clone(k.slots), maps.Clone(k.turns), map[order.LaneID]*laneRecord{}
-	then.lifts = k.lifts.clone()
+	then.lifts, then.hindrances.lulls = k.lifts.clone(), k.hindrances.savedLulls()
 	for id, lane := range k.lanes {
 		then.lanes[id] = new(*lane)
 	}
@@ -127,7 +127,7 @@ func (k *checker) rewind(m *moment) {
 	k.log, k.commits, k.open, k.events = slices.Clip(then.log), slices.Clip(then.commits), then.open, then.events
 	k.byID, k.slots, k.turns, k.lanes = then.byID, then.slots, then.turns, then.lanes
 	k.rollbacks, k.generation, k.suspensions, k.suspenders = k.rollbacks+1, math.MaxUint64, then.suspensions, then.suspenders
-	k.lifts = then.lifts.clone()
+	k.lifts, k.hindrances.lulls = then.lifts.clone(), then.hindrances.savedLulls()
 	for _, r := range k.records {
 		was := m.records[r]
 		r.versions, r.saved, r.ruledAt, r.eventsFrom = slices.Clip(was.versions), slices.Clip(was.saved), was.ruledAt, was.eventsFrom

@@ -1,6 +1,7 @@
 package dst
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // A story blames an outage only for a time in which no leader heard of its chain's triggers at a new block.
-// A reading that is lost with its leader fires nothing, and does not count.
+// A reading that is lost with its leader, or with a history, fires nothing, and does not count.
 
 // lulls are the times in which that was so, for longer than a block explains.
 type lulls struct {
@@ -35,6 +36,17 @@ func (h *hindrances) lullsOf(chainID uint64) *lulls {
 		h.lulls[chainID] = new(lulls)
 	}
 	return h.lulls[chainID]
+}
+
+// savedLulls returns a copy of what the log has shown of each chain's.
+func (h *hindrances) savedLulls() map[uint64]*lulls {
+	saved := map[uint64]*lulls{}
+	for chainID, quiet := range h.lulls {
+		own := *quiet
+		own.spans, own.unsaved = slices.Clone(quiet.spans), nil
+		saved[chainID] = &own
+	}
+	return saved
 }
 
 // heard takes an observation that has reached a leader.
