@@ -111,7 +111,7 @@ In one minute on real processes, beside three such keys a second, 56 of 60 sound
 So if they come faster, some untried events must wait ever longer, and in any order of trying, those can be the sound ones. Only breaking one of the two promises helps, and that moves the rate without removing it.
 On real processes, a burst of 198 such keys held nearly all later events for 50 s. Where the bad keys share a tag, counting by tag would spare the others. That was not built. `TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang`.
 
-**A receiver that takes one post at a time, and several seconds for each.** A burst still costs it 64 repeats, which at 5 s each stop new events for about nine minutes. Over about 6 s a post, it never gets back to its full rate. `TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats`.
+**A receiver that takes one post at a time, and several seconds for each.** A burst still costs it 64 repeats or more, and at 5 s each no post is answered in time for about nine minutes. Over about 6 s a post, it never gets back to its full rate. `TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats`.
 
 ## Is there no fix?
 
@@ -132,6 +132,8 @@ These are the events of a backlog that were answered in time in 30 minutes, on s
 In the next 30 minutes, those of 2 to 5 s took all that they could.
 The last column also had only one post out while all hung. It passed the open test, and failed `TestSoundEventsAreTakenBesideAsManyHangingKeysAsThereIsRoomFor`: 2 of 150 sound events came in time, since the window never opened. By reading, it would not help a burst that follows a calm flow either, which has opened the window.
 Having only one post out gained little by itself, 125 for 116, and held sound events for two minutes beside keys that hang.
+
+On real processes, one run each, a receiver of 3 s got a burst of 300. In ten minutes, 4 posts were answered in time before the change, with 128 repeats. Now 111 were, with 92 repeats, and none in the last minute. Slower receivers were not run there.
 
 **Cost.** If keys hang while nothing else is posted, the next sound events wait up to 25 s, once. Beside two such keys, 20 events waited up to 11 s where they had not waited, and beside 200 up to 30 s where it was 23.
 
