@@ -268,7 +268,7 @@ func (f *filling) cut(b *batch, now time.Duration) *batch {
 		}
 		full := gas >= each || load.plus(adds).exceeds(most) || i > 0 && b.carriers[len(b.carriers)-1] >= min(seats, r.mostCompany())
 		if i == 0 || full || !r.mayFollow(&riders[i-1]) {
-			b.carriers, gas, load, seats = append(b.carriers, 0), 0, size{}, f.lane.chain.carrying.sizes.seats()
+			b.carriers, gas, load, seats = append(b.carriers, 0), 0, size{}, f.lane.chain.carrying.sizes.seats(now)
 		}
 		b.tickets[i], b.items[i], gas, load, seats = r.Ticket, r.item, gas+r.expected, load.plus(adds), min(seats, r.mostCompany())
 		b.carriers[len(b.carriers)-1]++

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -54,7 +53,7 @@ type sizes struct {
 	misfits []misfit
 	// learntIn is the block in which a limit last fell.
 	learntIn uint64
-	// rung, unless zero, is the most members of the next carrier.
+	// rung is the most members of the next carrier, while a replaced misfit counts.
 	rung int
 	// noted has each lane's last misfit, which counts only once.
 	noted map[common.Address]order.ID
@@ -138,7 +137,7 @@ func (s *sizes) mined(carrier *order.Order, now time.Duration) {
 func (c *Chain) FollowCarrier(old, o *order.Order) {
 	switch s := &c.carrying.sizes; {
 	case old == nil || !o.IsCarrier():
-	case old.Inclusion != nil && o.Inclusion == nil && old.Inclusion.Outcome == order.CallSucceeded:
+	case old.Inclusion != nil && o.Inclusion == nil && old.Inclusion.Outcome != order.NoopMined:
 		s.minedTo[o.Signer] = max(s.minedTo[o.Signer], o.Nonce+1)
 	case old.Inclusion == nil && o.Inclusion != nil && o.Inclusion.Outcome == order.NoopMined:
 		c.noopMined(o)
@@ -164,19 +163,23 @@ func (c *Chain) noopMined(carrier *order.Order) {
 
 // seats returns how many members the next carrier may have. After a misfit's no-op they are one, two, four and so on, so that blocks show
 // the limit in one round, however low it is.
-func (s *sizes) seats() int {
-	seats := cmp.Or(s.rung, halving.None)
-	if s.rung *= 2; s.rung > topRung {
-		s.rung = 0
+func (s *sizes) seats(now time.Duration) int {
+	if s.rung > topRung || !s.hasReplaced(now) {
+		return halving.None
 	}
-	return seats
+	s.rung *= 2
+	return s.rung / 2
+}
+
+func (s *sizes) hasReplaced(now time.Duration) bool {
+	return slices.ContainsFunc(s.misfits, func(f misfit) bool { return f.replaced && now < f.until })
 }
 
 // MindsSizes reports whether the chain has lately taken something small where it ignored a carrier: its halves, or its no-op.
 func (c *Chain) MindsSizes(now time.Duration) bool {
 	s := &c.carrying.sizes
 	isLimited := s.learnt(now) != size{halving.None, halving.None}
-	return isLimited && c.limitStands() || slices.ContainsFunc(s.misfits, func(f misfit) bool { return f.replaced && now < f.until })
+	return isLimited && c.limitStands() || s.hasReplaced(now)
 }
 
 // limitStands reports whether the misfit that taught the limit has had its blocks to be mined after all, as one is that was only unlucky.
