@@ -158,7 +158,7 @@ func (c *Chain) expected(t *Ticket) float64 {
 func (c *Chain) carrierSigned(o *order.Order, now time.Duration) {
 	c.carrying.last = o
 	if c.lane(o.Signer) != nil {
-		c.lane(o.Signer).signed(o, float64(o.Spec.GasLimit), now)
+		c.lane(o.Signer).signed(o, c.carrying.receipts.of(simulatedGas(o.Manifest)), now)
 	}
 }
 
