@@ -19,9 +19,9 @@ func (l *Line) tipFor(s *Slot, v *View) uint64 {
 		return l.noopTip(s, v)
 	}
 	if f := l.floor; s.Order.Nonce < f.below && !f.noopsOnly {
-		return max(v.tipAt(s.Order), min(f.tip, l.mostTip(s, v)))
+		return max(l.seniorTip(s, v), min(f.tip, l.mostTip(s, v)))
 	}
-	return v.tipAt(s.Order)
+	return l.seniorTip(s, v)
 }
 
 // noopTip is tipFor for a slot's no-op. One that has a single block cannot find out for itself, so it offers what a no-op ahead of it came to.

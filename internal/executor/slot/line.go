@@ -120,7 +120,7 @@ func (l *Line) begin(first *Slot, v *View) {
 func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	l.beat.follow(v)
 	if first != l.first && !l.move(first, v) || first == nil {
-		return false, false
+		return l.mayHaveOverflowed(v), l.mayHaveOverflowed(v)
 	}
 	l.tick(v)
 	if l.awaitsFirstAnswer(v) {
@@ -147,7 +147,7 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if blocks == 0 {
 		return false, false
 	}
-	resends := l.resends(v)
+	resends, wasPricedOut := l.resends(v), l.Standing == PricedOut
 	if l.Standing = l.judge(first, idle, v); l.Standing == PricedOut {
 		l.sinceAt = min(l.sinceAt+elapsed, v.Now)
 	}
@@ -164,8 +164,9 @@ func (l *Line) Follow(first *Slot, v *View) (leftOut, slow bool) {
 	if hadRoom := idle || !v.full(); hadRoom && l.passedOver(v) && l.previous != nil {
 		l.learnFloor(l.previous, first, v)
 	}
-	// No read shows that a relay has lost a call, and scarce blocks leave none to spare for finding out.
-	return true, l.resends(v) > resends || v.Private && l.beat.isScarce(v)
+	// No read shows that a relay has lost a call, and scarce blocks leave none to spare for finding out. Nodes also forget one that the
+	// base fee has passed, and its patience may be over by the time that this falls.
+	return true, l.resends(v) > resends || v.Private && l.beat.isScarce(v) || wasPricedOut && l.Standing != PricedOut
 }
 
 // count takes so many blocks that have just been judged, and for which the lane could act.
