@@ -165,3 +165,17 @@ func TestASizeIsLearntForOrdersThatDoNotExpire(t *testing.T) {
 		}
 	}
 }
+
+// The no-op's way to a distant node takes several blocks, which have not left it out.
+func TestASizeIsLearntBehindDistantEndpoints(t *testing.T) {
+	pacedScenario(t, publicPool, 250*time.Millisecond, func(w *world, c *modelChain) {
+		w.burst(c)
+		c.nodes[0].delay = 400 * time.Millisecond
+		w.run(5 * time.Second)
+		c.shunned = func(tx *transaction) bool { return membersOf(tx) > 10 }
+		w.confirms(w.submitPlain(c, 60)...)
+		noops := w.counts["carriers' attempts: noop"]
+		w.confirms(w.submitPlain(c, 60)...)
+		require(noops > 0 && w.counts["carriers' attempts: noop"] == noops, "after %d no-ops, the limit was met again at once", noops)
+	}, guarded, roomy, withKeys(1))
+}

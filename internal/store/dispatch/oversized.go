@@ -47,8 +47,8 @@ func (l *Leader) reviewSizes(c *chainState) {
 // hadItsTime reports whether so many blocks have ignored a lane's first carrier for long enough that its size is to be tested.
 func (l *Leader) hadItsTime(ln *laneState, carrier *order.Order, blocks int) bool {
 	c, now := ln.chain, l.now.Monotonic
-	// Blocks may come in a burst.
-	ignored := min(time.Duration(blocks)*c.profile.BlockTime, l.now.Wall.Sub(carrier.Attempts[0].At), ln.queue.SinceMove(now))
+	stood := min(l.now.Wall.Sub(carrier.Attempts[0].At), ln.queue.SinceMove(now))
+	ignored := min(time.Duration(blocks)*c.profile.BlockTime, stood) // Blocks may come in a burst, and none counts while a send is on its way.
 	switch {
 	case ignored < clearAfter || blocks < leftAfterBlocks:
 		return false
@@ -57,7 +57,10 @@ func (l *Leader) hadItsTime(ln *laneState, carrier *order.Order, blocks int) boo
 	case blocks < int(c.profile.InclusionBlocks)+leftAfterBlocks: // Its first raise has not had its blocks.
 		return false
 	}
-	return ignored >= mendsWithin || !c.queue.IsCatchingUpWithTips(carrier, leftAfterBlocks) && l.holdsUpAHurry(ln)
+	if c.queue.IsCatchingUpWithTips(carrier, leftAfterBlocks) {
+		return ignored >= mendsWithin
+	}
+	return stood >= mendsWithin || l.holdsUpAHurry(ln)
 }
 
 // holdsUpAHurry reports whether an order in a lane, or in its chain's queue, is in a hurry. One that would expire before any half

@@ -20,6 +20,8 @@ const (
 	misfitLasts, misfitBlocks = 15 * time.Second, 6
 	// sizeStep is how long a new limit holds, and how long it then takes for each doubling.
 	sizeStep = 30 * time.Second
+	// noopArrivesWithin is how long a no-op may need from the block on which it is priced to a miner, with a remote key and distant nodes.
+	noopArrivesWithin = 2 * time.Second
 	// topRung is the most members of a carrier that feels its way up.
 	topRung = 64
 	// reviewPeriod is how often the unmined carriers are looked at.
@@ -72,7 +74,7 @@ type misfit struct {
 	tip uint64
 	// unmined are its members that no smaller carrier has brought into a block yet.
 	unmined map[order.ID]bool
-	// replaced means that blocks took its no-op as soon as they could.
+	// replaced means that blocks took its no-op promptly.
 	replaced bool
 }
 
@@ -151,8 +153,9 @@ func (c *Chain) noopMined(carrier *order.Order) {
 	if i < 0 {
 		return
 	}
+	allowed := c.trialBlocks() + uint64(noopArrivesWithin/c.profile.BlockTime)
 	wasLeftOut := func(a order.Attempt) bool {
-		return a.Kind == order.Noop && (a.Hash != carrier.Inclusion.Hash || carrier.Inclusion.Block.Number > a.Checked.Number+c.trialBlocks())
+		return a.Kind == order.Noop && carrier.Inclusion.Block.Number > a.Checked.Number+allowed
 	}
 	if slices.ContainsFunc(carrier.Attempts, wasLeftOut) {
 		s.misfits = slices.Delete(s.misfits, i, i+1)
