@@ -22,14 +22,16 @@ The scenario's own seed draws no such fault. One of its runs did have the leader
 | The time runs from when the carrier stood first. | It took in the wait behind others. |
 | On a chain that has shown no limit, the no-op waits 10 s, and until two blocks have seen the first raise. | The lane's raises and resends mend the other causes meanwhile. The first build counted the 10 s in skipped blocks, which distant endpoints stretched past the lane's own 40 s. |
 | It waits only 3 s once the chain has shown one: halves were mined, or a misfit's no-op was mined at once. | That is the evidence that was missing. |
-| An order in a hurry ends the 10 s, once two blocks have left the carrier out at twice the tip that endpoints suggest. | [Bug 505's](bug-505-only-small-transactions-are-mined.md) slices expire in 20 s. |
+| An order with under 12 s to live, or more on slow blocks, ends the 10 s. If endpoints have raised their suggestion, two blocks must first leave the carrier out at twice that. | [Bug 505's](bug-505-only-small-transactions-are-mined.md) slices expire in 20 s. The first build made them wait for a raise too, and the tester's orders of 10 s all expired. |
 | A misfit teaches nothing if blocks leave out its no-op too, for 2 s more than is usual. | That has next to no size. The first build allowed only two blocks, and so learnt no limit behind distant endpoints: every burst took 30 s. An independent tester, a model, found that. |
 | A limit that was just learnt clears no lane for two blocks. | A misfit that was only unlucky is mined then, and refutes it. Its own lesson used to give it a no-op first. |
 | A carrier counts as mined before when the leader sees a reorg undo it. | A new leader had not seen it mined. |
 
+[Bug 896's](bug-896-a-dropped-call-is-charged.md) fix took a dropped call's skips out of the stores' count, which also hid a carrier that nodes drop for its size. Carriers of several keep them, as `TestASizeIsLearntOfNodesThatAcknowledgeAndDrop` shows.
+
 **What it costs.** On a chain that does have a limit, with every lane blocked and no order in a hurry, the first no-op comes after 10 s and not 3. With 12 s blocks the lane's own no-op comes first, and that one counts against `rearm`. No order ends by it, since a last try rides alone.
 
-**What no sender can mend.** With every lane blocked, nothing else of ours can be mined, so only a raise or a no-op can ask the chain. A trouble that outlasts the wait still gets that no-op, at no cost in tries. If it ends within a few seconds of that no-op, it teaches a limit for 30 s.
+**What no sender can mend.** With every lane blocked, nothing else of ours can be mined, so only a raise or a no-op can ask the chain. A trouble that outlasts the wait, which is 3 s for orders about to expire, still gets that no-op, at no cost in tries. If it ends within a few seconds of that no-op, it teaches a limit for 30 s.
 
 | Tried or weighed | Outcome |
 |---|---|
@@ -40,4 +42,4 @@ The scenario's own seed draws no such fault. One of its runs did have the leader
 | Ask for a cheaper transaction of others in those blocks | Not built. The follower leaves bids out of a block that is nearly empty, and an empty one shows nothing. |
 | Let the audit ask only for room | Not done. Both judges are now stricter: they require the 3 s too. |
 
-**Tests.** `TestACarrierThatOnlyTipsTooLittleGetsNoEarlyNoop`, `TestACarrierInAHurryIsRaisedBeforeItIsCalledTooLarge`, `TestABriefTroubleCostsNoCarrierANoop`, `TestATroubleThatKeepsOutTheNoopTooTeachesNoSize` and `TestANewLeaderKnowsThatAReorgHasUndoneACarrier` each fail without the fix. `TestASizeIsLearntForOrdersThatDoNotExpire` and `TestASizeIsLearntBehindDistantEndpoints` bound the cost.
+**Tests.** `TestACarrierThatOnlyTipsTooLittleGetsNoEarlyNoop`, `TestACarrierInAHurryIsRaisedBeforeItIsCalledTooLarge`, `TestABriefTroubleCostsNoCarrierANoop`, `TestATroubleThatKeepsOutTheNoopTooTeachesNoSize` and `TestANewLeaderKnowsThatAReorgHasUndoneACarrier` each fail without the fix. `TestASizeIsLearntForOrdersThatDoNotExpire`, `TestOrdersWithLittleTimeWaitForNoRaise` and `TestASizeIsLearntBehindDistantEndpoints` bound the cost.

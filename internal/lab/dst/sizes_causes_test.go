@@ -2,6 +2,7 @@ package dst
 
 import (
 	"fmt"
+	"maps"
 	"testing"
 	"time"
 
@@ -178,4 +179,36 @@ func TestASizeIsLearntBehindDistantEndpoints(t *testing.T) {
 		w.confirms(w.submitPlain(c, 60)...)
 		require(noops > 0 && w.counts["carriers' attempts: noop"] == noops, "after %d no-ops, the limit was met again at once", noops)
 	}, guarded, roomy, withKeys(1))
+}
+
+// The pending nonce shows the lane that its carrier is dropped, again and again.
+func TestASizeIsLearntOfNodesThatAcknowledgeAndDrop(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		w.burst(c)
+		c.shunned = func(tx *transaction) bool { return membersOf(tx) > 20 }
+		w.every(10*time.Millisecond, func() {
+			maps.DeleteFunc(c.nodes[0].pool[0], func(_ order.Nonce, tx *transaction) bool { return membersOf(tx) > 20 })
+		})
+		w.confirms(w.slicesOf(c, 60)...)
+		require(w.counts["carriers' attempts: noop"] > 0, "no carrier met the limit")
+	}, guarded, roomy, withKeys(1))
+}
+
+func TestOrdersWithLittleTimeWaitForNoRaise(t *testing.T) {
+	for every, life := range map[time.Duration]time.Duration{250 * time.Millisecond: 5500 * time.Millisecond, time.Second: 8 * time.Second} {
+		t.Run(every.String(), func(t *testing.T) {
+			pacedScenario(t, publicPool, every, func(w *world, c *modelChain) {
+				w.burst(c)
+				c.shunned = func(tx *transaction) bool { return membersOf(tx) > 20 }
+				specs := make([]*order.Spec, 30)
+				for i := range specs {
+					specs[i] = w.newOrder(c, 0)
+					specs[i].ExpiresAt = w.wall().Add(life)
+				}
+				w.submit(specs...)
+				w.confirms(specs...)
+				require(w.counts["carriers' attempts: noop"] > 0, "no carrier met the limit")
+			}, guarded, roomy, withKeys(1))
+		})
+	}
 }

@@ -49,30 +49,28 @@ func (l *Leader) hadItsTime(ln *laneState, carrier *order.Order, blocks int) boo
 	c, now := ln.chain, l.now.Monotonic
 	stood := min(l.now.Wall.Sub(carrier.Attempts[0].At), ln.queue.SinceMove(now))
 	ignored := min(time.Duration(blocks)*c.profile.BlockTime, stood) // Blocks may come in a burst, and none counts while a send is on its way.
+	hadARaise := blocks >= int(c.profile.InclusionBlocks)+leftAfterBlocks
 	switch {
 	case ignored < clearAfter || blocks < leftAfterBlocks:
 		return false
 	case c.queue.MindsSizes(now):
 		return true
-	case blocks < int(c.profile.InclusionBlocks)+leftAfterBlocks: // Its first raise has not had its blocks.
-		return false
+	case c.queue.IsCatchingUpWithTips(carrier, leftAfterBlocks):
+		return ignored >= mendsWithin && hadARaise
 	}
-	if c.queue.IsCatchingUpWithTips(carrier, leftAfterBlocks) {
-		return ignored >= mendsWithin
-	}
-	return stood >= mendsWithin || l.holdsUpAHurry(ln)
+	return stood >= mendsWithin && hadARaise || l.holdsUpAHurry(ln, carrier)
 }
 
-// holdsUpAHurry reports whether an order in a lane, or in its chain's queue, is in a hurry. One that would expire before any half
-// could be mined has nothing to gain.
-func (l *Leader) holdsUpAHurry(ln *laneState) bool {
-	from, to := l.now.Wall.Add(clearAfter), l.now.Wall.Add(ln.chain.queue.HurryWithin())
+// holdsUpAHurry reports whether an order in a lane, or in its chain's queue, cannot spare the time for raises. One that has only just come,
+// and would expire before any half could be mined, has nothing to gain.
+func (l *Leader) holdsUpAHurry(ln *laneState, first *order.Order) bool {
+	from, to := l.now.Wall.Add(clearAfter), l.now.Wall.Add(ln.chain.queue.HurryWithin()-clearAfter)
 	for o := range l.unmined(ln) {
 		if l.ledger.ExpiresBetween(o, from, to) {
 			return true
 		}
 	}
-	return ln.chain.queue.ExpiresBetween(from, to)
+	return l.ledger.ExpiresBetween(first, l.now.Wall, to) || ln.chain.queue.ExpiresBetween(from, to)
 }
 
 // clear asks for the no-ops of a lane's first carrier, and of those behind it that would block it next.

@@ -190,10 +190,10 @@ func (c *Chain) limitStands() bool {
 	return c.state.Cursor.Number >= c.carrying.sizes.learntIn+c.trialBlocks()
 }
 
-// IsCatchingUpWithTips reports whether a call is being raised, and so many blocks have yet to see it at twice what endpoints suggest.
+// IsCatchingUpWithTips reports whether endpoints suggest more than a call first offered, and so many blocks have yet to see it at twice that.
 func (c *Chain) IsCatchingUpWithTips(o *order.Order, blocks uint64) bool {
-	return len(o.Attempts) > 1 && !slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool {
-		return a.Fees.Tip/2 >= c.offer.heard && a.Checked.Number+blocks <= c.state.Cursor.Number
+	return c.offer.suggested > o.Attempts[0].Fees.Tip && !slices.ContainsFunc(o.Attempts, func(a order.Attempt) bool {
+		return a.Fees.Tip/2 >= c.offer.suggested && a.Checked.Number+blocks <= c.state.Cursor.Number
 	})
 }
 
