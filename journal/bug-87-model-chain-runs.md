@@ -131,4 +131,4 @@ The two seeds in which an order passed an urgent one were never traced, and draw
 ## With a finality of minutes
 
 `TestSeedsFarFromFinal` plays the simulation's storms on chains whose blocks are final after three minutes, or what `-finality` says. That lasts until the storm's own blocks are final, with every judge on, and each gap timed. The recovery is then timed with quick finality, so it does not judge how long an order waits for several finalities in turn.
-CI plays eight such seeds. The first 60 plain and 60 guarded ones passed. The scenarios on real processes are eased as before, so the bug stays open.
+CI plays eight such seeds. The first 60 plain and 60 guarded ones passed. With `-finality 13m -full 1 -slow 0.5`, 100 plain ones passed, and 98 of 100 guarded ones. One failure is [bug 1114](bug-1114-a-far-shorter-chain.md), and the other a row of [bug 563](bug-563-rare-storms.md). The scenarios on real processes are eased as before, so the bug stays open.
