@@ -640,10 +640,12 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1080](bug-1080-distance-taken-for-a-queue.md) | After the loss of a region, a guarded cascade drained at a sixth of its rate |
 | [1100](bug-1100-a-third-round-of-halving.md) | Orders expired while one key halved its way down to a very low limit |
 | [1101](bug-1101-gas-refused-by-silence.md) | An endpoint that refused a large simulation with no reply checked no carrier |
+| [1102](bug-1102-a-reorg-stops-affordable-carriers.md) | A reorg can stop carriers that their member could afford |
 | [1110](bug-1110-a-shunned-call-that-one-node-refuses.md) | With two endpoints, a shunned call that one refuses never ended |
 | [1111](bug-1111-shunned-after-its-signature.md) | The soak's judge counted a call's time from the fault |
 | [1112](bug-1112-a-carrier-has-no-earlier-try.md) | A guarded call that only a later try can blame never ended |
 | [1113](bug-1113-two-shards-bid-each-other-up.md) | Two shards' fences bid each other up, and one left a gap |
+| [1114](bug-1114-a-far-shorter-chain.md) | After a reorg to a far shorter chain, a lane waits for its old height |
 | [1120](bug-1120-one-reader-loads-a-shard.md) | One token's reads held up everybody's listings, and loaded the leader |
 | [1130](bug-1130-a-large-watch-loses-others-subjects.md) | Beside a large watch, every watch silently lost owed subjects |
 | [1131](bug-1131-a-pause-that-slides.md) | After eight trades, a subject's pause lasted until finality |

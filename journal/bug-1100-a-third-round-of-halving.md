@@ -11,6 +11,8 @@
 
 **Fix.** The leader goes by the holder's count of skips, also while that holder blames its endpoints. And once a misfit's no-op is mined, the next carriers have one member, two, four and so on. Blocks take them up to the first that is too large, so the second round finds any limit.
 
+A batch's last carrier may be just over half the others. It was left behind their no-ops, and blocked the lane for another round. Now every carrier that is larger than a new one would be is cleared, as `TestACarrierOfJustOverHalfAMisfitIsClearedWithIt` shows.
+
 **What it costs.** Up to six small carriers after each such no-op.
 
 **Test.** `TestOrdersDoNotExpireOnAChainThatTakesOnlySmallCarriers` now has that case, and fails there without the fix.

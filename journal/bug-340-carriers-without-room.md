@@ -13,6 +13,16 @@ That one and the other two have 12 s blocks of 960,000 gas. The scheduler counts
 | Sign only urgent orders while our own calls have kept a large first carrier out for 8 s | All three seeds still failed. |
 | Have such a carrier offer five times the market's tip | All three still failed. In one, it was mined, and the large carrier behind it ran out of time. |
 
-**Left to try.** Count a lane's carriers by their limits, and sign no more than its blocks can take in time.
+**Tried later,** on the 170 or so guarded markets of seeds 1 to 1,500 that have 12 s blocks. None closed it.
+
+| Rule | Failed | Seconds to drain | Kept |
+|---|---|---|---|
+| None | 21 | 265 | |
+| After two blocks, a call offers a quarter over the market ([bug 899](bug-899-seeds-of-markets-and-relays.md#in-markets)) | 15 | 266 | Yes, for large or outbid calls, with which 13 fail |
+| That, and a carrier's gas is scaled by the room that its limit wastes | 13 | 271 | No |
+| Only count a signed carrier by its limit (9849a764) | 11 | 282 | No. It drains slower, and a lone member's limit can be 14 times its gas. |
+| Old calls outbid urgent ones too, blocks are counted less a carrier's spare limit, and nothing is signed while a lane's first call has missed two blocks | 9 | 268 | No. It is three more rules, and was not measured on a large chain. |
+
+Every row but the first also has bug 899's resend on slow blocks. Most failures that are left have a wave of urgent orders, which no count of signed carriers can foresee.
 
 **Test.** `TestOpenBug340ACarrierFindsRoomOnAFullChain` is expected to fail. It may meet a seed of bug 385 first.

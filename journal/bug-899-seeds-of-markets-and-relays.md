@@ -1,6 +1,6 @@
 # Bug 899: seeds of markets, and of storms behind relays, that fail
 
-**Open for markets, and [fixed behind relays](#behind-relays).** The simulation found it, on more seeds than CI plays. These ran at 9330de2d. None lost or doubled an order.
+**[Narrowed for markets](#in-markets), and [fixed behind relays](#behind-relays).** The simulation found it, on more seeds than CI plays. These ran at 9330de2d. None lost or doubled an order.
 
 | Test | Failed | How | Who is wrong |
 |---|---|---|---|
@@ -8,6 +8,31 @@
 | `TestGuardedMarkets` | 140, 231 and 248, of 250 | Sound carriers get no-ops. | The product. It looks like [bug 340](bug-340-carriers-without-room.md), and was not traced. |
 
 **[Wide gas limits](bug-751-other-mixes-of-members.md) made the second row far more common.** Of the first 150 seeds, one fails just before b927de3d, and 13 at it. 734014d7 brought it back to the 3 of 250 of version 8's release.
+
+## In markets
+
+Three causes are mended. Each wasted a block that a call could not spare.
+
+| Seeds | Cause | Fix | Test |
+|---|---|---|---|
+| 351, 377 | A pool kept 16 calls of a sender and hid the rest. The block that took those 16 was not judged for the next, which was sent again only after an empty one. | On slow blocks, a lane that cannot see the pool resends when a block with room stops at its call. | `TestCallsThatAPoolHasDroppedWasteNoSlowBlock` |
+| 769, which looks like the former 187 | A sequencer forgot a call that the base fee had passed. When that fell, its patience was over, and it was called `unincludable` at the very block that would have had it sent again. | It is sent again as soon as its price will do. | `TestACallIsSentAgainAsSoonAsItsPriceWillDo` |
+| Guarded 155, 248 | Newer calls of ours passed an old carrier, for a tip 4% higher or because they were smaller. | After two slow blocks, such a call offers a quarter over the market. | `TestACallThatHasQueuedForTwoSlowBlocksGoesAheadOfNewerOnes` |
+
+Each test fails without its fix. The cost is a resend of a lane's open calls, and one bump of an old call. That was a fifth more bumps in these cascades, in a trial that bumped old calls of every size.
+
+Of seeds 1 to 1,500, about 150 have 12 s blocks. Of those, 8 plain and 21 guarded ones failed before, and 5 and 13 do now. With quick blocks 2 and 1 fail. Seeds 187, 431 and guarded 140 pass, but they may only have drawn other runs.
+Of 800 new seeds from 899000, 9 plain and 10 guarded ones fail. So it is still about one run in a hundred.
+
+**What is left,** of the 21 that fail among the first 1,500:
+
+| Runs | Cause | Why it stays |
+|---|---|---|
+| 11 | Blocks cost more than `fee_ceiling` for a time, and the call queues before or after it. Where that was read, it was 35 s. | The 60 s go on counting, as in [bug 385](bug-385-a-price-between-the-ceilings.md). The judge excuses that only past 40 s, and was left as it is. |
+| 9 | A wave of three slow blocks of urgent orders passes calls that were signed before it. | Urgent orders go first, and a signed nonce has 60 s. Letting old calls outbid urgent ones mended only 2 guarded runs of 15, and was not kept. |
+| 1 | After a halt, a large carrier finds no room. | [Bug 340](bug-340-carriers-without-room.md) |
+
+They are sorted by each run's faults, and only some were read block by block.
 
 ## Behind relays
 

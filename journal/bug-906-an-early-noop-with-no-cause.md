@@ -42,4 +42,9 @@ The scenario's own seed draws no such fault. One of its runs did have the leader
 | Ask for a cheaper transaction of others in those blocks | Not built. The follower leaves bids out of a block that is nearly empty, and an empty one shows nothing. |
 | Let the audit ask only for room | Not done. Both judges are now stricter: they require the 3 s too. |
 
+**On real processes,** the scenario's own seed passed 33 runs of 33 with the first build, two or three at a time on three to five busy cores. It passed about as often before, so that shows only that nothing broke.
+On a chain with a limit, 250 ms blocks and endpoints 300 ms away, a first burst took 21 s where it had taken 14, and later ones under a second.
+
+**Not mended.** Checks that are late three times still [split a carrier](racy-tests.md#late-checks-cost-sharing) down to single members. That is how a slow member is found.
+
 **Tests.** `TestACarrierThatOnlyTipsTooLittleGetsNoEarlyNoop`, `TestACarrierInAHurryIsRaisedBeforeItIsCalledTooLarge`, `TestABriefTroubleCostsNoCarrierANoop`, `TestATroubleThatKeepsOutTheNoopTooTeachesNoSize` and `TestANewLeaderKnowsThatAReorgHasUndoneACarrier` each fail without the fix. `TestASizeIsLearntForOrdersThatDoNotExpire`, `TestOrdersWithLittleTimeWaitForNoRaise` and `TestASizeIsLearntBehindDistantEndpoints` bound the cost.

@@ -3,6 +3,7 @@ package dst
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -211,4 +212,22 @@ func TestOrdersWithLittleTimeWaitForNoRaise(t *testing.T) {
 			}, guarded, roomy, withKeys(1))
 		})
 	}
+}
+
+// Whatever is left over of a batch rides in a smaller carrier, which would be the next to block the lane.
+func TestACarrierOfJustOverHalfAMisfitIsClearedWithIt(t *testing.T) {
+	pacedScenario(t, publicPool, time.Second, func(w *world, c *modelChain) {
+		w.burst(c)
+		specs := w.leftOutTogether(c, w.submitPlain, 30)
+		behind := w.submitPlain(c, 18)
+		c.shunned = func(tx *transaction) bool { return membersOf(tx) > 16 }
+		w.confirms(append(specs, behind...)...)
+		noopAt := func(spec *order.Spec) order.Time {
+			carrier := w.checker.at(w.seats(spec)[0].carrier.slot)
+			require(carrier.Newest().Kind == order.Noop, "the carrier of %s was mined", spec.Key)
+			return carrier.Attempts[slices.IndexFunc(carrier.Attempts, func(a order.Attempt) bool { return a.Kind == order.Noop })].At
+		}
+		lag := noopAt(behind[17]).Sub(noopAt(specs[29]))
+		require(lag < time.Second, "the second had its no-op %s after the first", lag)
+	}, guarded, roomy, withKeys(1))
 }

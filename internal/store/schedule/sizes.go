@@ -270,7 +270,7 @@ func (c *Chain) KnownTooLarge(carrier *order.Order, now time.Duration) bool {
 	return sizeOf(carrier).wellOver(c.carrying.sizes.learnt(now)) && c.limitStands()
 }
 
-// MayBeTooLarge is KnownTooLarge, but takes every misfit to show a limit.
+// MayBeTooLarge reports whether a carrier is larger than any that would be made now.
 func (c *Chain) MayBeTooLarge(carrier *order.Order, now time.Duration) bool {
-	return sizeOf(carrier).wellOver(c.carrying.sizes.most(now))
+	return sizeOf(carrier).exceeds(c.carrying.sizes.most(now))
 }
