@@ -7,11 +7,11 @@ Version 8 took 10 calls a second, and 0.1 s.
 
 **Cause.** A gate is read behind all the updates of its stop, since nothing says whether its view depends on them. The lens reverted no update, so each list of feeds took a call of its own. The next sift waited until the quota had paid for those.
 
-**Fix.** [Many feeds share a call](bug-997-many-feeds-behind-a-quota.md), and a sift is charged one for every 64 lists. The same script gives 16 calls a second, and 0.1 to 0.2 s.
+**Fix.** [Many feeds share a call](bug-997-many-feeds-behind-a-quota.md), and a sift is charged one for every 33 lists. The same script gives 28 calls a second, and 0.1 to 0.2 s.
 
 | Option, not built | Verdict |
 |---|---|
 | Read a gate with no `append` bare at each block, and behind its updates in the slow round | A view of the stored price would miss a short window again. |
 | Do that only while the two reads agree | They also agree whenever the stored price is the newest. |
 
-**Tests.** `TestGatesOfStopsOnManyFeedsAreReadAtEachBlock`, and `TestHundredsOfFeedsShareACall` on go-ethereum.
+**Tests.** `TestGatesOfStopsOnManyFeedsAreReadAtEachBlock`, and `TestFiftyFeedsShareACall` on go-ethereum.

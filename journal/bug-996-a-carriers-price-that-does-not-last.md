@@ -11,7 +11,7 @@
 Unlike a plain order, a member needs no proof that its price lasts. A wrong guess costs it a skip and not its trade, and version 8 asked no override of the time for guarded orders. So it is signed if the endpoints cannot tell.
 
 **The first fix had a fault,** which another tester, a model, found. The run was one more query of the check (a9450fb2). Endpoints that lack the override were asked for it again, so from 130 to 280 ms away no check ended in time, and such stops never traded.
-It now goes to each endpoint in a request of its own, which is not repeated and counts against none. A check that has ended waits up to 50 ms for those, and never past two thirds of `max_check_age`.
+It now goes to each endpoint in a request of its own, which is not repeated and counts against none. A check that has ended waits up to 50 ms for those, and never past three quarters of `max_check_age`.
 
 | Option, not built | Verdict |
 |---|---|

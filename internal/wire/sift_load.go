@@ -70,8 +70,8 @@ func (l *SiftLoad) Copies(spec *order.Spec) int { return max(l.mostBytes/spec.Ms
 
 // Calls is about how many it takes, with its canaries. Conditions take one and orders' calls another, and those behind feeds take their own.
 func (l *SiftLoad) Calls() int {
-	// The lens takes so many signed prices of the usual size.
-	const ordersInCall, feedsInCall = 200, 64
+	// A call of the lens takes 50 feeds, and two of those take a canary.
+	const ordersInCall, feedsInCall = 200, 33
 	lists, bare := len(l.behind), 0
 	if l.behind[""] {
 		lists, bare = lists-1, 1

@@ -22,7 +22,7 @@ func isForecast(q chain.Query) bool { return isView(&q) && isAhead(&q) }
 func (c *Client) checkWithForecasts(ctx context.Context, at order.BlockRef, queries []chain.Query, maxAge time.Duration) []chain.Answer {
 	forecasts := slices.DeleteFunc(slices.Clone(queries), func(q chain.Query) bool { return !isForecast(q) })
 	informants, quorum := c.Informants()
-	replies, latest := make(chan []chain.Answer, len(informants)), time.Now().Add(maxAge*2/3)
+	replies, latest := make(chan []chain.Answer, len(informants)), time.Now().Add(maxAge*3/4)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for _, informant := range informants {
@@ -88,17 +88,21 @@ func (c *Client) forecast(ctx context.Context, e *remote, at order.BlockRef, for
 	for i := range forecasts {
 		glances = append(glances, glancesOf(&forecasts[i], i)...)
 	}
-	calls, asked := lensCallsOf(glances), []*chain.Query{echoOf(forecasts[0].From, forecasts[0].Time)}
-	for _, call := range calls {
-		asked = append(asked, call.query())
-	}
-	told, _ := c.query(ctx, e, at, asked, nil) // A failure leaves its answers Unknown.
-	if !echoes(&told[0], asked[0].Time) {
-		return nil
-	}
 	answers := make([]chain.Answer, len(forecasts))
-	for k, call := range calls {
-		call.enter(&told[1+k], answers)
+	for calls := lensCallsOf(glances); len(calls) > 0; {
+		asked := []*chain.Query{echoOf(forecasts[0].From, forecasts[0].Time)}
+		for _, call := range calls {
+			asked = append(asked, call.query())
+		}
+		told, _ := c.query(ctx, e, at, asked, nil) // A failure leaves its answers Unknown.
+		if !echoes(&told[0], asked[0].Time) {
+			return nil
+		}
+		var further []lensCall
+		for k, call := range calls {
+			further = append(further, call.further(call.enter(&told[1+k], answers))...)
+		}
+		calls = further
 	}
 	return answers
 }

@@ -43,6 +43,19 @@ func TestEveryClientRunsTheGuardsUpdatesAtALaterTime(t *testing.T) {
 	})
 }
 
+func TestFeedsPastANodesCapOnGasHaveTheirForecasts(t *testing.T) {
+	n, _ := gethTreated(t)
+	var forecasts []chain.Query
+	for feed := range 24 { // Together they need over twice that cap.
+		q := behindFeed(invalid, feed, 0, 5_000_000)
+		q.From, q.Time = testSigner, n.headAt(t, n.head.Number).Time+12
+		forecasts = append(forecasts, q)
+	}
+	if told := n.forecast(t.Context(), n.remotes[0], n.head, forecasts); len(told) == 0 || !told[len(told)-1].UpdateFailed {
+		t.Errorf("they give %+v", told)
+	}
+}
+
 func TestACheckTakesTheForecastsThatComeInItsTime(t *testing.T) {
 	n, _ := gethTreated(t)
 	plan, tests := n.forecastsFor(t, 13, 12)

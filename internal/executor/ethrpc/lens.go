@@ -24,6 +24,9 @@ const (
 	maxLensData = 96 << 10
 	// viewOverhead is more than a view's encoding adds to its data.
 	viewOverhead = 40
+	// A tour of mostVisits fits a node's usual cap on gas, and so takes one round trip. A batch has two, since one that runs out of time loses all its answers.
+	mostVisits    = 50
+	mostCompanies = 2 * mostVisits
 )
 
 var lensCode = contracts.LensCode()
@@ -130,7 +133,7 @@ func inLensCalls(glances []glance, most int) (calls []lensCall) {
 			if begins {
 				updates += len(g.asked.Supplies)
 			}
-			if count > 0 && count+updates >= contracts.MaxViews {
+			if count > 0 && count+updates >= contracts.MaxViews || begins && len(call) == mostVisits {
 				break
 			}
 			if begins {
@@ -321,15 +324,15 @@ func (c *Client) queryWithLens(ctx context.Context, e *remote, at order.BlockRef
 
 // batchEnd returns where the batch of queries that begins at a place ends. It holds at most so many calls, of which the views of each stand share one, and so do a carrier's runs.
 func batchEnd(queries []chain.Query, from, most int) (end int) {
-	calls, views, stands := 0, 0, map[stand]bool{}
+	calls, views, stands, companies := 0, 0, map[stand]bool{}, map[company]bool{}
 	for end = from; end < len(queries); end++ {
 		if q := &queries[end]; isView(q) {
-			stands[standOf(q)] = true
+			stands[standOf(q)], companies[companyOf(q)] = true, true
 			views++
 		} else if !q.Joins {
 			calls++
 		}
-		if calls+len(stands) > most || views > contracts.MaxViews {
+		if calls+len(stands) > most || views > contracts.MaxViews || len(companies) > mostCompanies {
 			break
 		}
 	}

@@ -22,7 +22,7 @@ type feedsRig struct {
 
 // newFeedsRig has a position on no feed, and then one on each of 200, on which so many guarded orders rest.
 func newFeedsRig(t *testing.T, calls, orders int) *feedsRig {
-	r := &feedsRig{bookRig: newBookRig(t, 1, 0), calls: calls, feedsInCall: 64}
+	r := &feedsRig{bookRig: newBookRig(t, 1, 0), calls: calls, feedsInCall: 33}
 	r.Follower = follow.New(chain.Profile{ViewGas: 100_000}, r, follow.PartSize)
 	r.rest(firstPrice/2, 1)
 	for i := range 200 {
@@ -74,10 +74,9 @@ func TestFeedsThatAQuotaCannotPayForBlindNoOtherTrigger(t *testing.T) {
 	}
 }
 
-func TestStopsOnManyFeedsFireAtOnceBehindATinyQuota(t *testing.T) {
+func TestStopsOnManyFeedsFireAtOnceBehindASmallQuota(t *testing.T) {
 	for _, orders := range []int{1, 8} {
-		r := newFeedsRig(t, 5, orders)
-		r.feedsInCall = 200
+		r := newFeedsRig(t, 12, orders)
 		r.run(10 * time.Second)
 		r.drift(20)
 		r.allFireWithin(passTime)
