@@ -18,10 +18,10 @@ A cross-check shows nothing of the signers. So if any order of the tag then gets
 | Cross-check the silent order too, to rule out the signers | Not built. Its call may hang, and would hold up the lane's other cross-checks. One that is only too slow would pass, and hold its tag for ever. |
 | Let any order behind count | Not built. The next one may be false only for lack of the first, and would fail for good in an outage of the signers. |
 
-At first the three minutes ran from the first pass to the last. An independent tester, a model, put an outage between two passes, and reordered sound tags in 3 runs of 5. A gap now counts for two periods at most, as `TestAnOutageDoesNotCountAsTimeInWhichTheNextOrderPassed` shows.
+At first the three minutes ran from the first pass to the last. An independent tester, a model, put an outage between two passes, and reordered sound tags in 4 runs of 8. A gap now counts for two periods at most, as `TestAnOutageDoesNotCountAsTimeInWhichTheNextOrderPassed` shows.
 
 **Cost.** The hold is about 200 s, or longer if over 32 tags are held at once, and starts again with a new leader. The cross-checks share the 16 of each period. An outage that spares them can reorder a tag, if it lasts over three minutes and ends between the first order's last check and the next one's.
 
 **What is left.** If the next order is silent too, or false, the tag is held as before. Those are just the answers of an outage, or of an order that needs the first one's effect.
 
-**Tests.** `TestAnOrderWhoseCheckIsNeverAnsweredIsPassed` was the expected failure. `TestALongOutageThatSparesCrossChecksReordersNoTag` shows the place given back. `TestOpenBug454TwoOrdersWhoseChecksAreNeverAnsweredArePassed` is expected to fail. None was run on real processes, and [the judge of waits](every-wait-ends.md) draws no such order.
+**Tests.** `TestAnOrderWhoseCheckIsNeverAnsweredIsPassed` was the expected failure. `TestALongOutageThatSparesCrossChecksReordersNoTag` shows the place given back. `TestOpenBug454TwoOrdersWhoseChecksAreNeverAnsweredArePassed` is expected to fail. Only the outage was run on real processes, and reordered no tag in seven runs. [The judge of waits](every-wait-ends.md) draws no such order.

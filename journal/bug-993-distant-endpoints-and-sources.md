@@ -27,5 +27,7 @@ Now a lane that an urgent batch has kept from taking a second offers its next on
 At first only a batch that had left an order out owed that turn. With four keys, retries then filled the urgent batches, no other order was ever offered, and those waited 10 to 13 s.
 So an urgent order may wait for one more batch. On one key and a busy host, with the source hanging, the worst wait of an order with no source was 3.6 s, and 3.4 s in version 8 beside it. On four keys it was 1.3 and 1.4 s, where version 8 had 1.7 and 5.6.
 
+An independent tester, a model, measured the turns' cost with a sound source, 280 ms away. Urgent orders' median wait rose from 0.7 s to 1.0 to 1.2 s, and the others' fell to the same from 3 to 14 s. In one run of five on one key, urgent orders waited 3.4 s, and at worst 9.1 s. That was not traced.
+
 **Tests.** `TestOrdersWithSourcesJamNoLaneBehindDistantEndpoints` fails without the fix, calm, with an election and with the holder killed.
 `TestUrgentOrdersWithASourceLeaveOthersATurnBehindDistantEndpoints` fails without the turns.
