@@ -14,7 +14,8 @@ I also required that another call had been mined since, as for a relay. An indep
 
 **Cost.** A call that nodes always drop takes one more try to end.
 
-**After a failover it still showed.** A lane that was built anew just as nodes began to keep the call inherited the blocks that had left it out, and never saw a drop. The stores now keep only those since the last drop, so the new lane gives the call a turn of its own. That can put its no-op 5 s later.
+**After a failover it still showed.** A lane that was built anew just as nodes began to keep the call inherited the blocks that had left it out, and never saw a drop. It now takes the call to have been dropped until it took over. So a shunned call's first try goes uncharged if its last turn has a failover.
+I first had the stores keep only the skips since the last drop. The leader reads those too, and a sequencer that drops large carriers then got no early no-op. An independent tester, a model, saw 300 of 300 orders expire for that.
 
 **What is left.** Where the pool cannot be read, nothing tells a drop from a refusal.
 

@@ -192,7 +192,7 @@ func (l *Line) Stall(v *View) *wire.Stall {
 	var stall wire.Stall
 	isOpen := l.first != nil && v.Now-l.first.signedAt >= time.Second
 	if isOpen {
-		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.skipsToHandOn(v), Lost: l.inTouch.age, Doubtful: l.first.doubtful.attempts}
+		stall = wire.Stall{Nonce: l.first.Order.Nonce, Next: v.Next, Block: l.cursor, Skips: l.offeredSkips(), Lost: l.inTouch.age, Doubtful: l.first.doubtful.attempts}
 	}
 	if isOpen && l.hasTaken() {
 		stall.Taken = max(l.age(l.first, v)-(v.Now-l.takenAt), 1)
@@ -265,6 +265,9 @@ func (l *Line) Resume(slots []*Slot, saved wire.Stall, v *View) {
 	}
 	if first.Nonce == saved.Nonce {
 		l.skips = saved.Skips
+	}
+	if v.ShowsPool { // The last holder may have just seen it dropped.
+		l.first.Dropped(v)
 	}
 	if first.Nonce == saved.Nonce && saved.Doubtful > 0 {
 		l.inheritDoubts(slots, &saved, v)

@@ -32,3 +32,16 @@ func TestADroppedCallIsBlamedOnlyOnceMinersHaveHadItOrItRepeats(t *testing.T) {
 		}
 	}
 }
+
+// The leader tells a carrier that is too large by those skips, and a sequencer may drop it each time that it is sent.
+func TestTheStoresKeepTheSkipsOfACallThatIsDropped(t *testing.T) {
+	r := newRig(fast)
+	s := r.open(order.Spec{})
+	for range 20 {
+		s.Dropped(&r.View)
+		r.block()
+	}
+	if r.stall.Skips < 16 {
+		t.Errorf("they keep %d of 20", r.stall.Skips)
+	}
+}

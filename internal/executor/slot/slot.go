@@ -103,7 +103,8 @@ type Slot struct {
 	unanswered unanswered
 	doubtful   doubtful
 	witnesses  witnesses
-	// droppedIn, unless zero, is the cursor at which a node last turned out to lack an attempt that it had acknowledged.
+	// droppedIn, unless zero, is the cursor at which a node last turned out to lack an attempt that it had acknowledged, or at which
+	// this holder took over.
 	droppedIn uint64
 	// spurned means that Attempt is a no-op for which nodes have given no known answer either. outlasted means that a node has just
 	// taken it after a long run of those.
