@@ -404,3 +404,5 @@ func (*shard) Line(uint64, order.Priority, ledger.QueuePlace) iter.Seq[*order.Or
 }
 
 func (*shard) Forerunners(*order.Order, uint64) []order.Predecessor { return nil }
+
+func (*shard) Order(string) *order.Order { return nil }
