@@ -16,6 +16,8 @@ No block is spare for a no-op that miners leave out. A chain that is slower than
 
 **The first bound was 30 s.** There a call that was signed a moment before a block, and missed it, got its no-op at once. An independent tester, a model, saw 8 of 80 sound orders with `once` fail so, with no fault. At 29 s a call has 2 s to reach its block. `TestASoundCallThatIsTooLateForOneOfTheSlowestBlocksGetsTheNext` shows it.
 
+**Missed slots.** A new holder that saw only two of them would have measured 24 s on Ethereum. Unless `block_time` says so, it now takes six heads to show that blocks are that slow.
+
 **The judge** required that a call had a whole block's time. Of one that has had one block it now asks no more than 60 s less two blocks, which differs only above 20 s.
 
 **Tests.** `TestAGapIsFilledInTimeOnTheSlowestBlocks`, `TestAShunnedCallEndsOnTheSlowestBlocks` and `TestACallThatNeedsAHigherTipTradesOnTheSlowestBlocks` failed first.

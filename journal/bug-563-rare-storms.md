@@ -13,6 +13,7 @@ The seeds from 900000 ran at d90f0429, and `TestOpenBug563ShardedStormsEndInTime
 | `TestGuardedSeeds` 801850 | A carrier was blamed as `unincludable`, though no miner saw it. | A node refused every send for its own cap, for 25 s. That counts against the order, and the checker allows it only for a call too large for a block. It is now [bug 582](bug-582-one-nodes-cap.md). |
 | `TestSeeds` 320, in version 9 | A call that waited behind another got its no-op after 22.6 s, and should have had 24. | Its lane counted 28 s, while a store's clock jumped by hours. That is all that is known. The seed draws another run in version 8. |
 | `TestPrivateSeeds` 810144, at 945ebf67 | A call that waited behind another got its no-op as `delayed` after 13.7 s, and should have had 24. | Two of three stores had wrong clocks, which is beyond the fault model. A leader whose clock was 20 s ahead took over, and the lane then counted 32 s. With 12 s blocks, the chain's time bounds that only loosely. Seed 320 may be the same. |
+| `TestSeeds` 820028, at 38a52f02 | With 12 s blocks, a call got its no-op as `delayed` after 17.6 s, and should have had 24. | No clock was wrong. After an election its lane counted 31 s, which was the age of the line's first call. By reading, `Resume` gives every slot that age if it does not know the time yet. Keeping the distances between the journal's dates would mend that, and was not tried. |
 | `TestSeedsFarFromFinal` 1069, guarded, with `-finality 13m -full 1 -slow 0.5` | An order was `delayed` twice after the faults had ended. | With 12 s blocks, each try spent all but its last block or two behind other calls, while miners wanted a hundred times the usual tip. So no try had a turn as the first. Why it was not raised as the first is not known. |
 
 **Behind relays, about one run in a hundred failed.** [Bug 899](bug-899-seeds-of-markets-and-relays.md#behind-relays) has the causes and the fix. After it, one of 1,000 new seeds failed, which is the last row, and one of 500 guarded ones, which was [bug 1112](bug-1112-a-carrier-has-no-earlier-try.md).

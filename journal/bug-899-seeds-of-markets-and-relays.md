@@ -47,7 +47,7 @@ At 97159673, 8 of the 600 seeds of `TestPrivateSeeds` from 800000 failed. Each h
 **Fix.** A lane notes when it last held a suspect. For 25 s after that no other takes it while other orders are ready, unless it is urgent or would expire. A new leader has forgotten that, which costs the queue one turn.
 **Cost.** Behind a backlog, a sound call that miners shunned once may go 25 s later.
 
-The judge now gives up five minutes after its limit, with the traps' time taken off both. `rearm` and `auditDelays` bound that time. The storm sends a sound order beside each try. A trap with no order beside it is still bug 188.
+The judge now gives up five minutes after its limit, with the traps' time taken off both. `rearm` and `auditDelays` bound that time, and at most 15 minutes of it count. The storm sends a sound order beside each try. A trap with no order beside it is still bug 188.
 `TestCallsThatTakeTurnsToBlockALaneLeaveItToABacklog` failed first.
 
 ## Two seeds where the judge was wrong

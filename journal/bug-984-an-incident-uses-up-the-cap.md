@@ -19,7 +19,7 @@ A new leader reads all of that from the ledger.
 In an incident of two hours these use up the 256 numbers within which a recovery finds a lost top-up at once.
 
 **The first round still counted,** which in the tester's case was 24 of 40 coins. So on a private chain a wei also goes first if no call of the shard has been mined for 10 s, or a block if that is longer. A new leader has seen none.
-On a quiet private chain each round so comes a second and a block later, and pays for one more transfer. A cascade's own calls show that the relays work, so its top-ups do not wait.
+On a quiet private chain each round so comes a second and a block later, and pays for one more transfer. On the Ethereum model a tester measured 21.7 s where it was 9.7. A cascade's own calls show that the relays work, so its top-ups do not wait.
 
 **What is left.** Top-ups that fall due in an incident's first 10 s count in vain, as do the first that miners shun on a public chain. No sender can know beforehand that a transfer will be mined, and signers must count it before it can be.
 Sending top-ups to the public endpoints would spare them the relays, but they are paid ahead of a cascade, and would announce it.

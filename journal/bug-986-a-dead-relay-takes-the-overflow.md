@@ -20,7 +20,7 @@ I first built only the first two, and the Ethereum case still lost 35 of 48. A t
 
 **Not built.** No overflow at all: a relay with no limit would stay idle beside a small one. A bound that grows with what is mined: it would cost every private burst a block for each step.
 
-**Cost.** With two relays and a known quota, a lane has only its share of those 20 s unmined. On 12 s blocks the chain so carries about 1.7 times the lowest quota, whatever the other relay takes. Orders that all name one key get only that key's share.
+**Cost.** With two relays and a known quota, a lane has only its share of those 20 s unmined. On 12 s blocks the chain so carries about 1.7 times the lowest quota, whatever the other relay takes. Orders that all name one key get only that key's share. An independent tester, a model, measured the worst of that: a spare relay that is stated at 2 sends a second slowed a burst of 600 on one key from 0.35 s to 15 s.
 
 **What is left.** A quota that is not stated shows only once it is met. If a burst goes first to the relay that swallows it, it is signed whole, and what the other cannot carry in time gets no-ops.
 

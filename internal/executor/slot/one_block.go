@@ -6,7 +6,8 @@ package slot
 // holdsOnlyTwo reports whether the promise holds two blocks, and no third. They must leave a call time to reach its own, or a sound one
 // would be given up. Slower ones are past saving.
 func (b *beat) holdsOnlyTwo(v *View) bool {
-	return 3*b.pace(v) > promise && 2*b.pace(v)+actsWithin <= promise
+	isSure := 3*v.Profile.BlockTime > promise || len(b.heads) == beatsKept // A few heads may show only missed slots.
+	return isSure && 3*b.pace(v) > promise && 2*b.pace(v)+actsWithin <= promise
 }
 
 // makesUpForABlock reports whether a call goes on where a try with one block left off. It is raised at once, and one block may blame it.

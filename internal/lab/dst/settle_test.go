@@ -96,13 +96,14 @@ func (w *world) drainTime() (most time.Duration) {
 func (w *world) recover(grace time.Duration) {
 	healed, healedAt, usual := w.now, w.wall(), recoveryLimit+grace+w.drainTime()
 	limit := usual
-	const overtime, step = 5 * time.Minute, 250 * time.Millisecond
+	const overtime, mostTrapped, step = 5 * time.Minute, 15 * time.Minute, 250 * time.Millisecond
 	late, trapped, ownTimes := "", time.Duration(0), ownTimes{}
 	for slices.ContainsFunc(w.shards, func(shard *world) bool { return !shard.recovered() }) {
 		if w.now-healed >= limit+trapped && late == "" {
 			late = w.describe()
 		}
-		require(w.now-healed < limit+trapped+overtime, "stuck: no recovery within %s of healing:%s", limit+trapped+overtime, lazy(w.describe))
+		most := limit + min(trapped, mostTrapped) + overtime
+		require(w.now-healed < most, "stuck: no recovery within %s of healing:%s", most, lazy(w.describe))
 		inEveryShard((*world).operate)(w)
 		w.run(step)
 		limit = usual + w.timeToEndFences(healedAt)
