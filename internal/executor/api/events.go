@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash/crc32"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -55,7 +56,7 @@ func parseCursor(text, cluster string, shards int) (cursor, bool) {
 	return c, c.encode(cluster) == text
 }
 
-// eventPage is a run of one shard's events.
+// eventPage is a run of one shard's events. One with none gives the place of a shard that was silent at first.
 type eventPage struct {
 	shard int
 	*wire.Reply
@@ -78,6 +79,9 @@ func (s *server) events(x *exchange) *client.Problem {
 	defer done()
 
 	wanted := s.shardsWith(prefix)
+	if text != client.FromNow && slices.ContainsFunc(wanted, func(shard *storeclient.Shard) bool { return at[shard.Number] == wire.Latest }) {
+		return problem(client.CodeCursorGone, "this cursor is from a stream of one tag, and has no place in a shard that was down then")
+	}
 	if refusal := s.fixPositions(ctx, at, wanted); refusal != nil {
 		return refusal
 	}
@@ -85,9 +89,12 @@ func (s *server) events(x *exchange) *client.Problem {
 	for _, shard := range s.Store.Shards {
 		after := at[shard.Number]
 		followers.Go(func() {
-			if follow(ctx, shard, after, pages); slices.Contains(wanted, shard) {
-				done()
+			if !slices.Contains(wanted, shard) {
+				follow(ctx, shard, after, math.MaxInt64, pages)
+				return
 			}
+			defer done()
+			follow(ctx, shard, after, maxOutage, pages)
 		})
 	}
 	x.writer.Header().Set("X-Accel-Buffering", "no")
@@ -129,8 +136,8 @@ func (s *server) fixPositions(ctx context.Context, at cursor, wanted []*storecli
 
 // follow sends a shard's events to pages until they cannot be had. Their numbers are replicated,
 // so a new leader goes on where the old one stopped.
-func follow(ctx context.Context, shard *storeclient.Shard, after uint64, pages chan<- eventPage) {
-	for heard := time.Now(); ctx.Err() == nil && time.Since(heard) < maxOutage; {
+func follow(ctx context.Context, shard *storeclient.Shard, after uint64, patience time.Duration, pages chan<- eventPage) {
+	for heard := time.Now(); ctx.Err() == nil && time.Since(heard) < patience; {
 		reply, _, refusal := ask(ctx, shard, keepAlive, wire.Request{Events: &wire.Events{After: after, Limit: maxPage, Timeout: keepAlive}})
 		switch {
 		case refusal != nil && !mustWait(refusal.Status):
@@ -138,7 +145,7 @@ func follow(ctx context.Context, shard *storeclient.Shard, after uint64, pages c
 		case refusal != nil:
 			time.Sleep(retryPause)
 			continue
-		case len(reply.Events) > 0:
+		case len(reply.Events) > 0, after == wire.Latest:
 			after = reply.Cursor
 			select {
 			case pages <- eventPage{shard.Number, reply}:
@@ -171,6 +178,9 @@ func (s *server) stream(ctx context.Context, x *exchange, at cursor, prefix stri
 			}
 			b = append(b, ": keep-alive\n\n"...)
 		case page := <-pages:
+			if len(page.Events) == 0 {
+				at[page.shard], skipped = page.Cursor, true
+			}
 			for i := range page.Events {
 				at[page.shard] = page.Cursor - uint64(len(page.Events)-1-i)
 				if skipped = !strings.HasPrefix(page.Events[i].Key, prefix); skipped {

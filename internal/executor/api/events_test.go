@@ -168,6 +168,32 @@ func TestATagsStreamOutlastsTheLossOfAnotherShardsEvents(t *testing.T) {
 	r.expect("GET /v1/events?cursor="+from, "", 410, client.CodeCursorGone)
 }
 
+// Bug 1014.
+func TestATagsCursorGetsAPlaceInAShardThatComesBack(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 2)
+	log := &eventLog{}
+	log.last.Store(6)
+	tag := "{a}"
+	own := r.deps.Store.Owner(tag).Number
+	var back atomic.Bool
+	r.play(func(shard int, request *wire.Request) *wire.Reply {
+		if shard != own && !back.Load() {
+			return nil
+		}
+		return log.answer(shard, request)
+	})
+	first, lines := r.openStream("?prefix="+url.QueryEscape(tag), "")
+	r.expect("GET /v1/events?cursor="+first, "", 410, client.CodeCursorGone)
+	for range maxOutage/keepAlive + 1 {
+		nextLine(lines, ": keep-alive")
+	}
+	back.Store(true)
+	if id := nextLine(lines, "id: "); id != (cursor{6, 6}).encode("test") {
+		t.Errorf("the cursor is %s", id)
+	}
+}
+
 func TestAShardThatIsDownHidesOnlyItsOwnEvents(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 2)
