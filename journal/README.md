@@ -632,6 +632,8 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1011](bug-1011-two-contents-share-a-mark.md) | After a restore, terms that were refused pass for the ones that ran |
 | [1012](bug-1012-a-lift-rewrites-a-reason.md) | A lift replaced the reason of an order that had had its last try |
 | [1013](bug-1013-two-tries-in-one-block.md) | A confirmed order's story had no `included_at` |
+| [1014](bug-1014-a-cursor-with-no-place.md) | A tag's cursor skipped another shard's events in silence |
+| [1015](bug-1015-a-cancelled-step-after-a-restore.md) | A step that an operator had cancelled traded after a restore |
 | [1020](bug-1020-a-firing-on-a-starved-host.md) | A large firing deposed a leader whose host was short of CPU |
 | [1021](bug-1021-witnesses-in-line-for-the-lock.md) | Beside a large book, a new leader resigned just after its election |
 | [1022](bug-1022-reads-of-ended-orders.md) | Many reads of ended orders at once deposed a starved leader |

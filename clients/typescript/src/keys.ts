@@ -6,7 +6,7 @@ import type { Address, Hex, NewOrder, Order } from "./types.ts";
 
 export type Call = Required<Pick<NewOrder, "chainId" | "to" | "data" | "value">> & Pick<NewOrder, "signer">;
 
-export type Note = "barring" | "barred";
+export type Note = "barring" | "barred" | "stopped";
 
 /** Every key of a call ends with its handle. */
 export const handleOf = (key: string) => key.slice(-66) as Hex;
@@ -72,7 +72,10 @@ export class Keys {
     return (await digest(this.job, ...words)).slice(2);
   }
 
-  /** Returns the key whose cancellation says that a run, and no client, is cancelling a step's order, or has done so. */
+  /**
+   * Returns the key whose cancellation says who cancelled a step's order. A run is "barring" it, or has "barred" it.
+   * A client had "stopped" it, in a history that is lost.
+   */
   note(note: Note, key: string): string {
     return `${this.home}${note}-${handleOf(key)}`;
   }

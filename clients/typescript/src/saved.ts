@@ -22,6 +22,8 @@ export class Saved {
   readonly #failed = new Set<string>();
   /** Those of them that are steps, and failed with no cancellation. The one in a replay must not end their tries. */
   readonly #retriable = new Set<string>();
+  /** The steps that a client has cancelled. If their orders are lost, a replay leaves only a bar, which must end their tries. */
+  readonly stopped = new Set<string>();
   /** The keys that a recovery has found, and for which a replay has begun. */
   readonly #found = new Set<string>();
   /** The keys of the unnamed calls. They are not replayed if another run has taken the job's name since the loss. */
@@ -95,8 +97,13 @@ export class Saved {
     if (!(await this.#claim.save())) for (const key of this.#unnamed) this.#orders.delete(key);
     const failed = [...this.#failed];
     const options = { signal: AbortSignal.timeout(replayMs) };
-    for (const note of ["barring", "barred"] as const)
-      await Promise.all([...this.#retriable].map((key) => this.#kestrel.cancel(this.#keys.note(note, key), options)));
+    const notes = [
+      ["stopped", this.stopped],
+      ["barring", this.#retriable],
+      ["barred", this.#retriable],
+    ] as const;
+    for (const [note, keys] of notes)
+      await Promise.all([...keys].map((key) => this.#kestrel.cancel(this.#keys.note(note, key), options)));
     const results = await this.#kestrel.replay({ orders: [...this.#orders.values()], cancelled: [], failed }, options);
     // One that is no longer allowed would stay lost, and its wait would never end.
     const refused = results.filter(({ error }) => error?.refused);

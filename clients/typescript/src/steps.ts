@@ -102,6 +102,7 @@ export class Step {
       const all = await Promise.all(Array.from({ length: maxTries }, async (_, i) => saved.read(await this.#keyOf(i))));
       const next = all.findIndex((one, i) => one && (one.state === "confirmed" || i > number));
       const isLast = next < 0 && (await this.#isLastTry(order));
+      if (isLast && order.failure.reason === "cancelled") saved.stopped.add(key);
       if (isLast || (next < 0 && number + 1 >= this.#tries)) {
         const cause = this.#thrown?.key === key ? this.#thrown.error : undefined;
         throw new StepFailedError(this.#name, isLast ? undefined : number + 2, order, cause);
@@ -118,8 +119,10 @@ export class Step {
 
   /** Whether the step gets no try after this one, however many it has left: another of its set has won, or somebody has cancelled its call. */
   async #isLastTry({ key, failure, unknownKey }: Order): Promise<boolean> {
-    if (failure?.reason !== "cancelled" || unknownKey) return failure?.reason === "superseded";
-    const has = (note: Note) => this.#job.saved.read(this.#job.keys.note(note, key));
+    if (failure?.reason !== "cancelled") return failure?.reason === "superseded";
+    const { keys, saved } = this.#job;
+    const has = (note: Note) => saved.read(keys.note(note, key));
+    if (unknownKey) return saved.stopped.has(key) || (await has("stopped")) !== undefined;
     if (!(await has("barring"))) return true;
     // That run may have died before its cancellation, which is then somebody else's.
     for (const end = performance.now() + barredWithinMs; performance.now() < end; await pause(pollMs))

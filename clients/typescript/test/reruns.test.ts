@@ -204,6 +204,11 @@ test("a restore doubles nothing", { timeout: 600_000 }, async (t) => {
   await assert.rejects(idle.step("b", fail));
   const sending = waiting.buy("a")(waiting.run(kestrel, signer));
   await until("the order", async () => (await kestrel.list(waiting.job, { state: "queued" }).next()).value);
+  const stopped = await newDesk(pausedChain);
+  const stopping = stopped.run(kestrel, signer);
+  const cancelled = assert.rejects(stopping.step("a", stopped.buy("a")), StepFailedError);
+  const open = await until("the step", async () => (await kestrel.list(stopped.job, { state: "queued" }).next()).value);
+  await Promise.all([kestrel.cancel(open.key), cancelled]);
   for (const desk of [retried, overlapped, ended]) await desk.trades(kestrel);
 
   await dev.kill("store-1");
@@ -233,6 +238,13 @@ test("a restore doubles nothing", { timeout: 600_000 }, async (t) => {
     await cli("suspend", "lift", "lapsed", "--release");
     await lapse(2);
     assert.deepEqual(await lapsed.trades(kestrel), ["a"]);
+  });
+  await t.test("a step whose cancellation is replayed has no more tries", async () => {
+    await assert.rejects(stopping.step("a", stopped.buy("a"), { tries: 2 }), StepFailedError);
+    const notes = () => kestrel.list(`${stopped.job}:{script-0}stopped-`, { state: "failed" }).next();
+    await until("the replay", async () => (await notes()).value);
+    await assert.rejects(stopped.run(kestrel, signer).step("a", stopped.buy("a"), { tries: 2 }), StepFailedError);
+    assert.deepEqual(await stopped.trades(kestrel), []);
   });
   await t.test("a step whose failed tries are lost has still succeeded", async () => {
     for (const send of [retried.buy("again"), fail])
