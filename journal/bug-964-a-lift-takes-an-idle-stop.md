@@ -1,6 +1,6 @@
 # Bug 964: `lift --cancel` took a stop that had reverted before the suspension
 
-**Found by** an independent tester, a model. It came with the fix of [962](bug-962-signed-anew-after-a-lift.md), and no release has it. **Fixed** in version 9, but for two rare cases.
+**Found by** an independent tester, a model. It came with the fix of [962](bug-962-signed-anew-after-a-lift.md), and no release has it. **Fixed** in version 9, but for three rare cases.
 
 **How it showed.** A plain stop fired in a wick and reverted, and the price came back. Only then was the chain suspended. The lift cancelled the stop as having been due, so its position had none when the price fell. A guarded stop was spared.
 
@@ -25,7 +25,8 @@ A stop whose try was mined, or that fired, under an earlier suspension was still
 **What remains.** In each of these a lift still takes a stop that it could have spared:
 
 - It found the list full.
+- A reorg took its revert back, under the suspension or after the lift, and it reverted again. It then counts as any signed order. An independent tester, a model, showed that on real processes. Keeping it listed would put an order that is sent into the index of triggers, whose keys a signed order may change. That was not built.
 - It was blocked, and its trigger turned false less than 10 s before the suspension. It counts as blocked for that long, on either route.
 
 **Tests.** `TestALiftTakesAStopThatRevertedOnlyIfItHasBeenDueSince`, and `TestALiftTakesAStopThatRevertedBeforeItsSuspensionOnlyIfItFiresUnderIt` with an election. The simulation's judge now forbids cancelling such a stop unless a reading in the log fired it. That one which fired is cancelled rests on those two tests.
-`TestOpenBug964ALiftSparesEveryStopThatRevertedBeforeItsSuspension` fills the list, and is expected to fail.
+`TestOpenBug964ALiftSparesEveryStopThatRevertedBeforeItsSuspension` fills the list, and `TestOpenBug964ALiftSparesAStopThatRevertsAgainAfterAReorg` has the reorg. Both are expected to fail.

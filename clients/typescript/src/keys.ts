@@ -17,6 +17,10 @@ export const lower = (hex: Hex) => hex.toLowerCase() as Hex;
 export const neverRuns = ({ failure, undone, explained = false }: Order): boolean =>
   failure !== undefined && (failure.reason !== "nonce_taken" || explained) && !undone;
 
+/** Whether somebody has cancelled an order. A signed one may have failed for another reason all the same. */
+export const wasCancelled = ({ failure, cancelledBy }: Order): boolean =>
+  failure?.reason === "cancelled" || cancelledBy !== undefined;
+
 const unless =
   (code: string) =>
   <T>(read: Promise<T>): Promise<T | undefined> =>

@@ -1,7 +1,7 @@
 // The provider's part in a recovery. A script has no keys to replay, so this run remembers them.
 import type { Claim } from "./claim.ts";
 import type { Kestrel } from "./client.ts";
-import { type Keys, unlessUnknown } from "./keys.ts";
+import { type Keys, unlessUnknown, wasCancelled } from "./keys.ts";
 import { unknownError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
 import { failedItsTurn } from "./turns.ts";
@@ -55,7 +55,7 @@ export class Saved {
   saw(key: string, order?: Order): void {
     if (order && (order.failure || failedItsTurn(order))) {
       this.#failed.add(key);
-      const isLast = order.failure?.reason === "cancelled" || order.failure?.reason === "superseded";
+      const isLast = wasCancelled(order) || order.failure?.reason === "superseded";
       if (!isLast && key.startsWith(`${this.#keys.home}step-`)) this.#retriable.add(key);
     }
     if (order?.outcome === "succeeded") for (const keys of [this.#failed, this.#retriable]) keys.delete(key);

@@ -2,7 +2,7 @@
 import { Revert } from "./endpoint.ts";
 import { ConflictError, KestrelError } from "./errors.ts";
 import { type Job, judged, sendError } from "./job.ts";
-import { type Call, digest, handleOf, type Note } from "./keys.ts";
+import { type Call, digest, handleOf, type Note, wasCancelled } from "./keys.ts";
 import { codes, ProviderError, StepFailedError, unknownError } from "./provider-errors.ts";
 import { pause } from "./time.ts";
 import type { Told } from "./told.ts";
@@ -102,7 +102,7 @@ export class Step {
       const all = await Promise.all(Array.from({ length: maxTries }, async (_, i) => saved.read(await this.#keyOf(i))));
       const next = all.findIndex((one, i) => one && (one.state === "confirmed" || i > number));
       const isLast = next < 0 && (await this.#isLastTry(order));
-      if (isLast && order.failure.reason === "cancelled") saved.stopped.add(key);
+      if (isLast && wasCancelled(order)) saved.stopped.add(key);
       if (isLast || (next < 0 && number + 1 >= this.#tries)) {
         const cause = this.#thrown?.key === key ? this.#thrown.error : undefined;
         throw new StepFailedError(this.#name, isLast ? undefined : number + 2, order, cause);
@@ -118,8 +118,9 @@ export class Step {
   }
 
   /** Whether the step gets no try after this one, however many it has left: another of its set has won, or somebody has cancelled its call. */
-  async #isLastTry({ key, failure, unknownKey }: Order): Promise<boolean> {
-    if (failure?.reason !== "cancelled") return failure?.reason === "superseded";
+  async #isLastTry(order: Order): Promise<boolean> {
+    const { key, failure, unknownKey } = order;
+    if (!wasCancelled(order)) return failure?.reason === "superseded";
     const { keys, saved } = this.#job;
     const has = (note: Note) => saved.read(keys.note(note, key));
     if (unknownKey) return saved.stopped.has(key) || (await has("stopped")) !== undefined;

@@ -146,6 +146,28 @@ test("a run that died as it saved a failure does not undo a later cancellation",
   await ended;
 });
 
+test("a step whose signed order is cancelled has no further try, though its call reverts", async (t) => {
+  const halted = dev.chains[2] ?? assert.fail();
+  const desk = await newDesk(halted);
+  await sim(halted, "sim_setFaults", { halt_inclusion: true });
+  t.after(() => sim(halted, "sim_heal"));
+  await setPrice(halted, 0n, 100n);
+  const step = desk.run(kestrel, signer).step("a", desk.buy("a", 1n, 100n), { tries: 2 });
+  const ended = assert.rejects(step, (error: StepFailedError) => error.order.cancelledBy !== undefined);
+  const sent = async () => (await kestrel.list(`${desk.job}:`, { state: "sent" }).next()).value;
+  const { key } = await until("its order", sent);
+  await setPrice(halted, 0n, 101n);
+  await sim(halted, "sim_setFaults", { halt: true });
+  await until("its revert", async () => {
+    await sim(halted, "sim_mine", 1);
+    return (await kestrel.wait(key, { state: "included", signal: AbortSignal.timeout(3000) }).catch(() => {}))?.outcome;
+  });
+  await kestrel.cancel(key);
+  await sim(halted, "sim_heal");
+  await ended;
+  assert.equal((await kestrel.get(key)).failure?.reason, "reverted");
+});
+
 test("a name is refused wherever a mistyped value stands in it", async () => {
   const provider = (await newDesk(chain)).run(kestrel, signer);
   for (const name of ["pay_undefined", "payundefined", "7null", "NaN_2"])

@@ -86,3 +86,19 @@ func TestOpenBug964ALiftSparesEveryStopThatRevertedBeforeItsSuspension(t *testin
 		}
 	}
 }
+
+func TestOpenBug964ALiftSparesAStopThatRevertsAgainAfterAReorg(t *testing.T) {
+	knownbug.Expect(t, 964, "the lift has taken it")
+	r := newRig(t, ledger.Format, false)
+	r.submit(spec("stop", stopAtFive, func(s *order.Spec) { s.RetryReverts = 1 }), wire.Saved)
+	r.fall()
+	call := r.sign(laneA, "stop", order.Original)
+	call.Reverted = true
+	r.mine(call)
+	r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
+	r.mineAt(r.Chain(1).Cursor.Number)
+	r.mine(call)
+	if r.finalize(); r.Order("stop").Ended() {
+		t.Error("the lift has taken it")
+	}
+}
