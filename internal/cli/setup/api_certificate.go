@@ -51,10 +51,11 @@ func coverHost(paths config.Paths, cluster *config.Cluster, name string) (APICha
 		return APIKept, err
 	}
 	authority, err := readCertificate(paths.Resolve(apiAuthority))
-	if errors.Is(err, fs.ErrNotExist) || err == nil && old.CheckSignatureFrom(authority) != nil {
-		return APIForeign, nil
-	} else if err != nil {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return APIKept, err
+	}
+	if isOurs := authority != nil && old.CheckSignatureFrom(authority) == nil; !isOurs {
+		return APIForeign, nil
 	}
 	for _, ip := range old.IPAddresses {
 		hosts = append(hosts, ip.String())
