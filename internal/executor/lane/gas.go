@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -141,6 +142,7 @@ func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again 
 	}
 	if !in.sizing.RunsNoCode(trial) && trial.Unanswered == nil {
 		l.unsized = trial.Ample == nil || trial.Lone
+		l.trialless.lasts(l.unsized, l.now)
 	}
 	if obstacle := in.sizing.Obstacle(trial); obstacle != "" {
 		*result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: obstacle}}
@@ -149,6 +151,18 @@ func (l *Lane) size(i int, result *check.Result, answers []chain.Answer) (again 
 	limit, sign := in.sizing.Limit(trial)
 	result.Gas = limit
 	return !sign
+}
+
+const noTrial = "too few endpoints answered eth_simulateV1 to try its gas limit, and its max_fee does not cover all of max_gas"
+
+// awaitsTrial reports whether an order that is priced out with its limit is so only for a lack of trials that may pass.
+func (l *Lane) awaitsTrial(item *wire.Item, result *check.Result) bool {
+	sizing, neverServed := l.intake.sizing, l.now < l.simulations.at && !l.simulations.served
+	if item.Spec.GasLimit != 0 || !sizing.IsAll(result.Gas) || !l.unsized || l.trialless.hasLasted() || neverServed {
+		return false
+	}
+	_, delay := l.view.First(item, sizing.Margin(result.LeastGas, item.Spec.Call.Data), math.MaxUint64)
+	return delay == nil
 }
 
 // doubtPrice keeps an order that is priced out only with all the gas there is from sleeping until prices fall. A lower limit may be shown to do first.

@@ -345,6 +345,11 @@ func (l *Lane) checked(j *job, answers []chain.Answer) {
 		}
 		// Whether policy allows its gas is for the signers to say, since this executor's file may be the odd one.
 		fees, delay := l.view.First(item, result.Gas, l.forGas(funds, item.Spec.Call.Extended(result.Appended)))
+		if delay != nil && delay.Needs != 0 && l.awaitsTrial(item, &result) {
+			result = check.Result{Failure: order.Failure{Reason: order.Undecided, Detail: noTrial}}
+			in.active.verdicts = append(in.active.verdicts, l.verdictOn(item, &result, &j.head))
+			continue
+		}
 		if delay != nil {
 			result.Failure = order.Failure{Reason: order.Undecided, Detail: delay.Detail}
 			verdict := l.verdictOn(item, &result, &j.head)

@@ -40,20 +40,26 @@ func (l *Lane) measuredGas(c *crossCheckCase, result *check.Result, head *chain.
 	return least
 }
 
-// trialless is a run of measures for which too few endpoints served a trial. A brief one must cost no order its turn.
+// trialless is a run of checks and measures for which too few endpoints served a trial. A brief one must cost no order its turn.
 type trialless struct{ first, last time.Duration }
 
 const lastingLack = 30 * time.Second
 
-// lasts takes a measure, and reports whether the lack has lasted.
+// lasts takes one, and reports whether the lack has lasted.
 func (t *trialless) lasts(lacks bool, now time.Duration) bool {
 	if !lacks {
 		*t = trialless{}
 		return false
 	}
-	if t.first == 0 || now-t.last > lastingLack {
+	gap := lastingLack
+	if t.hasLasted() { // An order that it has priced out may then be checked only once a minute.
+		gap = 2 * relearnAfter
+	}
+	if t.first == 0 || now-t.last > gap {
 		t.first = now
 	}
 	t.last = now
-	return now-t.first >= lastingLack
+	return t.hasLasted()
 }
+
+func (t *trialless) hasLasted() bool { return t.last-t.first >= lastingLack }
