@@ -64,6 +64,12 @@ None of these then found a fault in Kestrel. Those with a † have a planted vio
 - **The audit** passed eight short fault scenarios on real processes: `mixed` four times, of which two were guarded, `deep-reorg`, `restore`, `paused-leader` and `restart-pending`. Nothing shows that one of them reached `overhead`.
 - **One soak of five minutes** began on 70a418de with the new load, on three starved cores. **It failed, by a fault of the soak.** A reorg dropped one chain's new guard 0.3 s after `guard deploy` had printed it, and the soak skips the manual's `guard verify`. Kestrel held that chain's guarded orders under `guard_unverified`, so they never ended. No other rule was broken, but for the watched stops that waited likewise. The soak now verifies each new guard.
 
+## A reading of a block from before the stop
+
+Seeds 820034 of `TestShardedSeeds` and 1120227 of `TestGuardedSeeds` failed at 38a52f02, on `unread_ms`. In both a stop was placed during an outage. The first report after it was of a block that the chain had left before that, by about 6 s and 0.5 s.
+The judge ended the outage there, and Kestrel at the next report, 0.4 s and 0.6 s later. Kestrel was right: no block of the stop's life had been read.
+The judge now passes over that one report, for such a stop alone. `TestTheCheckerTakesAnOutdatedReadingForEveryStopThatItsBlockConcerns` holds it to that.
+
 ## The arguments that no fix exists
 
 The reader also tried to break 19 of those. Three held, for bugs 53, 78 and 385, which [the known issues](../docs/known-issues.md#no-fix-exists) list apart.

@@ -12,6 +12,7 @@ import (
 
 // A story blames an outage only for a time in which no leader heard of its chain's triggers at a new block.
 // A reading that is lost with its leader, or with a history, fires nothing, and does not count.
+// Nor does the first one after an outage end it for a stop that was placed after the chain had left that block.
 
 // lulls are the times in which that was so, for longer than a block explains.
 type lulls struct {
@@ -20,12 +21,20 @@ type lulls struct {
 	heardAt order.Time
 	// unsaved are the readings that leaders have heard and the log lacks, oldest first.
 	unsaved []hearing
+	// afterOutage, unless zero, means that the last reading ended a span, and is when its block had got a successor.
+	afterOutage order.Time
+	tails       []lullTail
 }
+
+// lullTail is the time from a span's end to the next reading, where the one that ended it was of a block outdated since outdatedAt.
+type lullTail struct{ outdatedAt, from, to order.Time }
 
 type hearing struct {
 	block uint64
 	at    order.Time
 	by    *dispatch.Leader
+	// outdatedAt is when the next block had been made, or zero if it had not.
+	outdatedAt order.Time
 }
 
 func (h *hindrances) lullsOf(chainID uint64) *lulls {
@@ -43,7 +52,7 @@ func (h *hindrances) savedLulls() map[uint64]*lulls {
 	saved := map[uint64]*lulls{}
 	for chainID, quiet := range h.lulls {
 		own := *quiet
-		own.spans, own.unsaved = slices.Clone(quiet.spans), nil
+		own.spans, own.tails, own.unsaved = slices.Clone(quiet.spans), slices.Clone(quiet.tails), nil
 		saved[chainID] = &own
 	}
 	return saved
@@ -55,7 +64,11 @@ func (k *checker) heard(s *store, seen *wire.Observation) {
 	answersAll := seen.At != (order.BlockRef{}) && seen.Book.Oldest == 0 && !seen.Book.Inherited
 	counts := s.machine == k.w.leader() && s.ledger.Chain(seen.ChainID) != nil && seen.Epoch == s.ledger.Chain(seen.ChainID).Epoch
 	if counts && (len(seen.Readings) > 0 || answersAll) {
-		quiet.unsaved = append(quiet.unsaved, hearing{seen.At.Number, now, s.leader})
+		h := hearing{block: seen.At.Number, at: now, by: s.leader}
+		for _, next := range k.w.chain(seen.ChainID).atHeight[h.block+1] {
+			h.outdatedAt = max(h.outdatedAt, now.Add(next.minedAt-k.w.now))
+		}
+		quiet.unsaved = append(quiet.unsaved, h)
 	}
 }
 
@@ -72,6 +85,9 @@ func (k *checker) readingSaved(seen *wire.Observation) {
 		}
 		if h.at.Sub(quiet.heardAt) > k.w.chain(seen.ChainID).BlockTime+2*time.Second {
 			quiet.spans = append(quiet.spans, [2]order.Time{quiet.heardAt, h.at})
+			quiet.afterOutage = h.outdatedAt
+		} else if quiet.afterOutage != 0 {
+			quiet.tails, quiet.afterOutage = append(quiet.tails, lullTail{quiet.afterOutage, quiet.heardAt, h.at}), 0
 		}
 		quiet.block, quiet.heardAt = h.block, h.at
 	}
@@ -84,11 +100,22 @@ func (k *checker) mostUnread(chainID uint64, from, to order.Time) time.Duration 
 	return quiet.within(from, to) + max(to.Sub(max(quiet.heardAt, from)), 0) + storySlack
 }
 
+// outdatedFor returns for how much of a time, after outages, only a block from before a stop's placing had been read.
+func (l *lulls) outdatedFor(placed, from, to order.Time) (most time.Duration) {
+	for _, tail := range l.tails {
+		if tail.outdatedAt <= placed {
+			most += max(min(tail.to, to).Sub(max(tail.from, from)), 0)
+		}
+	}
+	return most
+}
+
 // auditUnread takes a stop that has just fired for the first time.
 func (k *checker) auditUnread(o *order.Order) {
 	const lately = 15 * time.Second
 	unread := time.Duration(o.Story.Fired.Unread) * time.Millisecond
-	most := k.mostUnread(o.Spec.ChainID, max(o.AcceptedAt, o.Story.DueAt.Add(-unread-lately)), o.Story.DueAt)
+	from, to := max(o.AcceptedAt, o.Story.DueAt.Add(-unread-lately)), o.Story.DueAt
+	most := k.mostUnread(o.Spec.ChainID, from, to) + k.hindrances.lullsOf(o.Spec.ChainID).outdatedFor(o.AcceptedAt, from, to)
 	require(unread <= most, "%s says that it was unread for %s, where %s is the most", o.Spec.Key, unread, most)
 }
 
@@ -121,15 +148,27 @@ func TestTheCheckerTakesNoReadingThatALeaderDroppedForAnOutage(t *testing.T) {
 		unread := func(first, last *dispatch.Leader) time.Duration {
 			*quiet = lulls{heardAt: w.wall()}
 			for block := range uint64(9) {
-				quiet.unsaved = append(quiet.unsaved, hearing{1 + block, w.wall().Add(time.Duration(1+block) * time.Second), first})
+				quiet.unsaved = append(quiet.unsaved, hearing{1 + block, w.wall().Add(time.Duration(1+block) * time.Second), first, 0})
 			}
 			end := w.wall().Add(10 * time.Second)
-			quiet.unsaved = append(quiet.unsaved, hearing{10, end, last})
+			quiet.unsaved = append(quiet.unsaved, hearing{10, end, last, 0})
 			w.checker.readingSaved(&wire.Observation{ChainID: c.ID, At: order.BlockRef{Number: 10}})
 			return w.checker.mostUnread(c.ID, w.wall(), end)
 		}
 		one, other := new(dispatch.Leader), new(dispatch.Leader)
 		require(unread(one, one) < time.Second, "what a leader heard and dropped passes for an outage")
 		require(unread(one, other) >= 10*time.Second, "what was lost with its leader counts as read")
+	})
+}
+
+func TestTheCheckerTakesAnOutdatedReadingForEveryStopThatItsBlockConcerns(t *testing.T) {
+	scenario(t, publicPool, func(w *world, c *modelChain) {
+		quiet := w.checker.hindrances.lullsOf(c.ID)
+		defer func(was lulls) { *quiet = was }(*quiet)
+		second := func(n int) order.Time { return w.wall().Add(time.Duration(n) * time.Second) }
+		*quiet = lulls{heardAt: second(0), unsaved: []hearing{{1, second(10), nil, second(5)}, {2, second(11), nil, second(6)}, {3, second(12), nil, 0}}}
+		w.checker.readingSaved(&wire.Observation{ChainID: c.ID, At: order.BlockRef{Number: 3}})
+		require(quiet.outdatedFor(second(4), second(4), second(12)) == 0, "a block that an older stop could fire on passes for an outage")
+		require(quiet.outdatedFor(second(7), second(7), second(12)) == time.Second, "more or less than the first reading is passed over")
 	})
 }
