@@ -656,3 +656,5 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1133](bug-1133-a-refusal-that-names-its-sender.md) | A refusal that names its sender made a group of each key |
 | [1134](bug-1134-a-turn-taken-by-another-version.md) | One reorg could make a borrower immune to the Morpho resolver |
 | [1135](bug-1135-dear-updates-fill-a-slow-node.md) | Resting stops on many dear feeds fill a slow node |
+| [1160](bug-1160-a-moment-without-gas-trials.md) | A moment without gas trials reordered a tag |
+| [1161](bug-1161-a-cut-story-keeps-a-later-cause.md) | A story can blame a cause that came after its order's block |
