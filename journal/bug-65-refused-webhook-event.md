@@ -111,17 +111,17 @@ In one minute on real processes, beside three such keys a second, 56 of 60 sound
 So if they come faster, some untried events must wait ever longer, and in any order of trying, those can be the sound ones. Only breaking one of the two promises helps, and that moves the rate without removing it.
 On real processes, a burst of 198 such keys held nearly all later events for 50 s. Where the bad keys share a tag, counting by tag would spare the others. That was not built. `TestOpenBug65SoundEventsAreTakenBesideASteadyFlowOfKeysWhosePostsHang`.
 
-**A receiver that takes one post at a time, and several seconds for each.** A burst still costs it 64 repeats or more, and at 5 s each no post is answered in time for about nine minutes. Over about 6 s a post, it never gets back to its full rate. `TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats`.
+**A receiver that takes one post at a time, and over 2 s for each. Tried twice, and failed.** With 3 s it gets a third of what it could take, and with 5 s almost nothing, since even a turn that fails sends it more than it works through. `TestOpenBug65AReceiverThatTakesOnePostInFiveSecondsGetsFewRepeats`.
 
 ## Is there no fix?
 
 A reviewer had argued that there is none. A second reader, a model, tried to break that. **It holds for over four keys a second that hang, and not for the slow receiver.**
 The two differ: beside keys that hang, other posts are answered, and behind a queue none is. A courier that began with two posts, and waited ever longer while all timed out, would let such a queue drain. Keys that hang would then hold others back for a few timeouts, and not for good.
 
-Half of that is now built. A turn that follows a failed one waits 15 s, and not one, before it posts beside the window, until the receiver answers. So the queue drains.
+Half of that was built in 61cb8c5e, and is undone. A turn that followed a failed one waited 15 s, and not one, before it posted beside the window. So the queue drained.
 These are the events of a backlog that were answered in time in 30 minutes, on simulated time:
 
-| One post at a time | Could take | Before | **Wait 15 s (kept)** | Wait 1 s, and then 15 s | Also begin with two posts |
+| One post at a time | Could take | Before | Wait 15 s | Wait 1 s, and then 15 s | Also begin with two posts |
 |---|---|---|---|---|---|
 | 2 s | 900 | 760 | 827 | 820 | 899 |
 | 3 s | 600 | 195 | 517 | 498 | 599 |
@@ -135,6 +135,5 @@ Having only one post out gained little by itself, 125 for 116, and held sound ev
 
 On real processes, one run each, a receiver of 3 s got a burst of 300. In ten minutes, 4 posts were answered in time before the change, with 128 repeats. Now 111 were, with 92 repeats, and none in the last minute. Slower receivers were not run there.
 
-**Cost.** If keys hang while nothing else is posted, the next sound events wait up to 25 s, once. Beside two such keys, 20 events waited up to 11 s where they had not waited, and beside 200 up to 30 s where it was 23.
-
-**Tests.** `TestAReceiverThatTakesOneSlowPostAtATimeGetsOverABurst` failed first. `TestAFewKeysThatHangInAQuietHourDelayOthersOnceAndForOneTurnAtMost` bounds the cost.
+**Why it is undone.** An independent tester, a model, put five sound events between two keys that hang. Each turn then tried only the oldest and the newest, so none of the five came in 132 s, where all had come in 2 s. That is worse than the slow receiver.
+`TestSoundEventsAreTakenBetweenTwoKeysThatHang` fails with that wait. A turn that picked its second key at random was not tried.

@@ -109,12 +109,11 @@ type outbox struct {
 	hopeless bool
 }
 
-// newOutbox starts after an event, and with one post at a time if the last turn failed. The receiver may then still be working through
-// posts that timed out, so scouts wait for long until it answers.
+// newOutbox starts after an event, and with one post at a time if the last turn failed.
 func newOutbox(after uint64, warily bool) *outbox {
 	o := &outbox{read: after, lines: map[string]*line{}, window: postsAtOnce, scoutGap: scoutAfter}
 	if warily {
-		o.window, o.scoutGap = 1, postTimeout
+		o.window = 1
 	}
 	return o
 }

@@ -50,29 +50,19 @@ func TestAReceiverThatTurnsSlowWithoutAQueueIsSentNoLess(t *testing.T) {
 	}
 }
 
-// Bug 65. The turns that fail after a burst must send such a receiver less than it works through.
-func TestAReceiverThatTakesOneSlowPostAtATimeGetsOverABurst(t *testing.T) {
-	expectTaken(t, "3 s", workers(1, 3*time.Second, 3*time.Second), 10*time.Minute, 100)
-	expectTaken(t, "5 s", workers(1, 5*time.Second, 5*time.Second), 30*time.Minute, 240)
-}
-
-// Such turns hold a sound event back until the next turn at most, and only until one is taken.
-func TestAFewKeysThatHangInAQuietHourDelayOthersOnceAndForOneTurnAtMost(t *testing.T) {
-	for hanging := 1; hanging <= 3; hanging++ {
-		for from := time.Minute; from < 90*time.Second; from += time.Second {
-			arrivals, waits := append(steadily(hanging, 0, 0), from, from+time.Minute), map[uint64]time.Duration{}
-			courierFor(from+time.Minute+retryFor, arrivals, func(l letter, at time.Duration) (int, time.Duration) {
-				if l.number <= uint64(hanging) {
-					return 0, postTimeout
-				}
-				if _, posted := waits[l.number]; !posted {
-					waits[l.number] = at - arrivals[l.number-1]
-				}
-				return http.StatusOK, time.Millisecond
-			})
-			if len(waits) != 2 || waits[uint64(hanging)+1] > postTimeout+retryFor || waits[uint64(hanging)+2] > time.Second {
-				t.Errorf("beside %d keys, events from %s on waited %v", hanging, from, waits)
+// Bug 65. A turn must get past its oldest key and its newest.
+func TestSoundEventsAreTakenBetweenTwoKeysThatHang(t *testing.T) {
+	const sound = 5
+	for from := time.Minute; from < 90*time.Second; from += time.Second {
+		arrivals := append(steadily(1, 0, 0), steadily(sound+1, from, 0)...)
+		taken := courierFor(from+time.Minute, arrivals, func(l letter, _ time.Duration) (int, time.Duration) {
+			if l.number == 1 || l.number == sound+2 {
+				return 0, postTimeout
 			}
+			return http.StatusOK, time.Millisecond
+		})
+		if len(taken) != sound {
+			t.Errorf("of the events from %s on, %v were taken within a minute", from, taken)
 		}
 	}
 }
