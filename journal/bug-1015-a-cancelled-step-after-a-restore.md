@@ -6,8 +6,8 @@
 
 **Cause.** The replay cancels a key that the stores no longer know. That looks like a run's own bar, after which a step may try again.
 
-**Fix.** A run remembers the steps that a client has cancelled, and its replay saves a note for each. A bar with that note ends the step.
+**Fix.** A run remembers the steps that a client has cancelled, and its replay saves a note for each. That note ends the step, whatever its order now shows. At first it counted only beside a bar. The tester then revived a step that had been cancelled between its revert and finality.
 
-**Cost.** One more read for a try that has only a bar. A cancellation that no living run has seen is still forgotten, like any lost failure.
+**Cost.** One more read for each failed try. A cancellation that no living run has seen is still forgotten, like any lost failure.
 
 **Test.** "a step whose cancellation is replayed has no more tries", in `reruns.test.ts`, has a real restore.

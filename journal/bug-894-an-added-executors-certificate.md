@@ -14,6 +14,8 @@
 | Make the self-signed certificate an authority | Every executor holds its key, and could then pose as any host to a client. |
 | Overwrite a certificate that the authority did not issue | It may be the operator's own. The command says what to do, and issues one once the file is gone. |
 
+An independent tester, a model, found that curl, Node and Python accept every executor by the first file. Tools that import one certificate take the wrong one, so the manual names the right one.
+
 **Cost.** One more secret in `operator/`. A cluster from before version 9 must give its clients a second file, once.
 
 **Tests.** `TestClientsAcceptAnAddedExecutorByTheFileThatTheyHave` and `TestACertificateFromElsewhereIsReplacedOnlyOnceItIsRemoved`.

@@ -22,7 +22,7 @@ export class Saved {
   readonly #failed = new Set<string>();
   /** Those of them that are steps, and failed with no cancellation. The one in a replay must not end their tries. */
   readonly #retriable = new Set<string>();
-  /** The steps that a client has cancelled. If their orders are lost, a replay leaves only a bar, which must end their tries. */
+  /** The steps that a client has cancelled. A restore may lose that, and it must still end their tries. */
   readonly stopped = new Set<string>();
   /** The keys that a recovery has found, and for which a replay has begun. */
   readonly #found = new Set<string>();

@@ -120,10 +120,10 @@ export class Step {
   /** Whether the step gets no try after this one, however many it has left: another of its set has won, or somebody has cancelled its call. */
   async #isLastTry(order: Order): Promise<boolean> {
     const { key, failure, unknownKey } = order;
-    if (!wasCancelled(order)) return failure?.reason === "superseded";
     const { keys, saved } = this.#job;
     const has = (note: Note) => saved.read(keys.note(note, key));
-    if (unknownKey) return saved.stopped.has(key) || (await has("stopped")) !== undefined;
+    if (failure?.reason === "superseded" || saved.stopped.has(key) || (await has("stopped"))) return true;
+    if (!wasCancelled(order) || unknownKey) return false;
     if (!(await has("barring"))) return true;
     // That run may have died before its cancellation, which is then somebody else's.
     for (const end = performance.now() + barredWithinMs; performance.now() < end; await pause(pollMs))
