@@ -42,8 +42,8 @@ The scenario's own seed draws no such fault. One of its runs did have the leader
 | Ask for a cheaper transaction of others in those blocks | Not built. The follower leaves bids out of a block that is nearly empty, and an empty one shows nothing. |
 | Let the audit ask only for room | Not done. Both judges are now stricter: they require the 3 s too. |
 
-**On real processes,** the scenario's own seed passed 33 runs of 33 with the first build, two or three at a time on three to five busy cores. It passed about as often before, so that shows only that nothing broke.
-On a chain with a limit, 250 ms blocks and endpoints 300 ms away, a first burst took 21 s where it had taken 14, and later ones under a second.
+**On real processes,** the scenario's own seed passed 33 runs of 33 with the first build and 30 of 30 with the last, two or three at a time on three to five busy cores. It passed about as often before, so that shows only that nothing broke.
+On a chain with a limit, 250 ms blocks and endpoints 300 ms away, a first burst took 21 s where it had taken 14, and later ones under a second. With 1 s blocks and one key, the tester's last order of 20 s was mined after 19 s, where the release took 16.
 
 **Not mended.** Checks that are late three times still [split a carrier](racy-tests.md#late-checks-cost-sharing) down to single members. That is how a slow member is found.
 
