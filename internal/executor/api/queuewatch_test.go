@@ -61,8 +61,10 @@ func TestSoundEventsAreTakenBetweenTwoKeysThatHang(t *testing.T) {
 			}
 			return http.StatusOK, time.Millisecond
 		})
-		if len(taken) != sound {
-			t.Errorf("of the events from %s on, %v were taken within a minute", from, taken)
+		for n := uint64(2); n < 2+sound; n++ {
+			if !taken[n] {
+				t.Fatalf("event %d, of %s, was not taken within a minute", n, from)
+			}
 		}
 	}
 }
