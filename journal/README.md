@@ -635,6 +635,7 @@ Each has who found it, its cause, its fix and what that cost. The manual lists [
 | [1014](bug-1014-a-cursor-with-no-place.md) | A tag's cursor skipped another shard's events in silence |
 | [1015](bug-1015-a-cancelled-step-after-a-restore.md) | A step that an operator had cancelled traded after a restore |
 | [1016](bug-1016-a-cancelled-step-goes-again.md) | A cancelled step whose call reverted got another try |
+| [1017](bug-1017-a-step-goes-again-after-a-lift.md) | A step tried again after `lift --cancel`, and traded |
 | [1020](bug-1020-a-firing-on-a-starved-host.md) | A large firing deposed a leader whose host was short of CPU |
 | [1021](bug-1021-witnesses-in-line-for-the-lock.md) | Beside a large book, a new leader resigned just after its election |
 | [1022](bug-1022-reads-of-ended-orders.md) | Many reads of ended orders at once deposed a starved leader |

@@ -8,6 +8,6 @@
 
 **Fix.** It also looks at `cancelled_by`, and so does its replay.
 
-**What it does not change.** A lift does not cancel an order that had no try left. The step's next try is a new order, which the lift spares like any other that comes after it.
+A lift had the same hole, which is [bug 1017](bug-1017-a-step-goes-again-after-a-lift.md).
 
 **Test.** "a step whose signed order is cancelled has no further try, though its call reverts", in `truth.test.ts`, failed without the fix.

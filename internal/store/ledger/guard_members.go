@@ -200,7 +200,7 @@ func (l *Ledger) goOnOrFail(old, o *order.Order, shown int) {
 	bar, held := o.Failure, old.Hold
 	if shown >= 0 {
 		bar, held = cmp.Or(bar, l.barToTry(o, &o.Tries[shown].Failure)), l.holdAfterTry(old)
-		if s := l.liftAfter(o, o.Tries[shown].Slot); s != nil && o.CancelledBy == "" && (last < 0 || mayHaveRun) {
+		if s := l.liftAfter(o, o.Tries[shown].Slot); s != nil && o.CancelledBy == "" && (last < 0 || mayHaveRun || o.Tries[last].Failure.Reason == order.Reverted) {
 			o.CancelledBy, o.Disarmed, bar = s.LiftedBy, order.Cancelled, dueDuring(s)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/kestrel-perps/kestrel/internal/lab/testutil/must"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/store/ledger"
+	"github.com/kestrel-perps/kestrel/internal/wire"
 )
 
 // Bug 1006.
@@ -74,5 +75,31 @@ func TestALiftTakesAnOrderWhoseLastVerdictAReorgTakesBack(t *testing.T) {
 		r.include(laneA)
 		r.finalize()
 		r.expect("a", order.Failed, order.Cancelled)
+	})
+}
+
+// Bug 1017. Its client may have further tries of its own to make.
+func TestALiftShowsOnAnOrderWhoseLastTryReverts(t *testing.T) {
+	expect := func(r *rig) {
+		r.finalize()
+		if r.expect("a", order.Failed, order.Reverted); r.Order("a").CancelledBy == "" {
+			r.Error("nothing shows that the lift has covered it")
+		}
+	}
+	run(t, func(r *rig) {
+		r.submit(spec("a"), wire.Saved)
+		call := r.sign(laneA, "a", order.Original)
+		call.Reverted = true
+		r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
+		r.mine(call)
+		expect(r)
+	})
+	runGuarded(t, func(r *guardRig) {
+		r.accept(spec("a", r.lastsADay))
+		r.fates(outcomes{"a": contracts.Reverted})
+		must.Do(t, r.try(laneA, guardA, "a"))
+		r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
+		r.include(laneA)
+		expect(r.rig)
 	})
 }
