@@ -15,5 +15,6 @@ The seeds from 900000 ran at d90f0429, and `TestOpenBug563ShardedStormsEndInTime
 | `TestPrivateSeeds` 810144, at 945ebf67 | A call that waited behind another got its no-op as `delayed` after 13.7 s, and should have had 24. | Two of three stores had wrong clocks, which is beyond the fault model. A leader whose clock was 20 s ahead took over, and the lane then counted 32 s. With 12 s blocks, the chain's time bounds that only loosely. Seed 320 may be the same. |
 | `TestSeeds` 820028, at 38a52f02 | With 12 s blocks, a call got its no-op as `delayed` after 17.6 s, and should have had 24. | No clock was wrong. After an election its lane counted 31 s, which was the age of the line's first call. By reading, `Resume` gives every slot that age if it does not know the time yet. Keeping the distances between the journal's dates would mend that, and was not tried. |
 | `TestSeedsFarFromFinal` 1069, guarded, with `-finality 13m -full 1 -slow 0.5` | An order was `delayed` twice after the faults had ended. | With 12 s blocks, each try spent all but its last block or two behind other calls, while miners wanted a hundred times the usual tip. So no try had a turn as the first. Why it was not raised as the first is not known. |
+| `TestPrivateGuardedSeeds` 907000, at c4c37167 | With relays and 12 s blocks, a fence's no-op left a gap for 60 s. | Not traced. It fails before [bug 906's fix](bug-906-an-early-noop-with-no-cause.md) too. |
 
 **Behind relays, about one run in a hundred failed.** [Bug 899](bug-899-seeds-of-markets-and-relays.md#behind-relays) has the causes and the fix. After it, one of 1,000 new seeds failed, which is the last row, and one of 500 guarded ones, which was [bug 1112](bug-1112-a-carrier-has-no-earlier-try.md).
