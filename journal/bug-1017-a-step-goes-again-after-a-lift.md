@@ -6,8 +6,10 @@
 
 **Cause.** The order had no try left, so the lift passed over it. Nothing told its client that it had been covered.
 
-**Fix.** Such an order keeps its reason, `reverted`, and shows the lift's token as `cancelled_by`. That [ends a step](bug-1016-a-cancelled-step-goes-again.md).
+**Fix.** Such an order keeps its reason, and shows the lift's token as `cancelled_by`. That [ends a step](bug-1016-a-cancelled-step-goes-again.md).
+
+At first that held only for a revert. Another tester, a model, had the call get a no-op, and the step traded again. A plain order now shows it whatever became of its try.
 
 **What it does not change.** A guarded order whose last try was skipped shows no `cancelled_by`, since that [would replace its reason](bug-1012-a-lift-rewrites-a-reason.md).
 
-**Test.** `TestALiftShowsOnAnOrderWhoseLastTryReverts`, plain and guarded, failed without the fix.
+**Tests.** `TestALiftShowsOnAnOrderWhoseLastTryReverts`, plain and guarded, and `TestALiftShowsOnAnOrderWhoseLastTryGetsANoop` failed without the fix.

@@ -13,4 +13,6 @@ A lack that has lasted is remembered for two minutes, since an order that it has
 **Cost.** Where only one endpoint ever simulates, such an order holds its tag until a lane has seen that for 30 s. If many idle lanes take turns at it, none may, and it then steps aside like any order without a verdict.
 A lack of over 30 s still counts as the manual's "without that", and lets later orders pass. A sender whose balance is short of `max_gas` is treated as before.
 
-**Test.** `TestOnlyALastingLackOfTrialsPricesAnOrderOut`.
+**What is left.** Another tester, a model, had one blip of 1 s and another 28 s later, on a lane with no trial in between. They counted as one lasting lack, and reordered 8 of 8 tags. The fix held through an election and killed executors.
+
+**Tests.** `TestOnlyALastingLackOfTrialsPricesAnOrderOut`. `TestOpenBug1160TwoBriefLacksOfTrialsAreNoLastingOne` is expected to fail.

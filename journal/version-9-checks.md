@@ -46,7 +46,7 @@ Four others then tried the fixes of those finds and of the older known bugs. Eac
 | 65 | Sound events between two keys that hang were never posted. | Undone |
 | 1010 | A cursor kept no place in a shard that had been down. | Mended, and tried again (1014) |
 
-The last of them also made a cancelled step trade, in three ways (1015 to 1017).
+The last of them also made a cancelled step trade, in three ways (1015 to 1017). A fifth tried the remaining fixes, and found 1017's and 1160's incomplete.
 
 ## Leads
 
@@ -64,7 +64,8 @@ None of these was shown twice, or traced.
 - With stuck stops and a failover every 3 s, one run's lane seemed blocked for 80 s. It kept no trace, and three more took 48 to 54 s.
 - Since [bug 993's](bug-993-distant-endpoints-and-sources.md) fix, urgent orders with a source once waited 3.4 s at the median behind distant endpoints. Four like runs gave about 1.1 s.
 - On Arbitrum, four calls were signed before a restarted lane knew the price of a mark's data, with 3,000 gas less. A tight `gas_limit` might then run out.
-- A guarded order is signed without [the test of its price](bug-996-a-carriers-price-that-does-not-last.md) if the endpoints cannot answer that in time.
+- A guarded order is signed without [the test of its price](bug-996-a-carriers-price-that-does-not-last.md) if the endpoints cannot answer that in time. That befell 12 of 50 at 100 ms, where their updates passed the node's cap on gas.
+- Behind a gateway that hangs on large calls, a burst waits 6.6 s each time that it meets that limit, and once waited 13 s.
 - Three late checks still split a carrier into single members.
 - In a full shard, a large watch's closed subject can be forgotten before its closing is final, and does not count as `dropped`. That count also overstated 20,000 missing subjects as 38,020.
 - On 12 s blocks, a new holder that sees two missed slots may take the pace for 24 s, and give a call only one block.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/kestrel-perps/kestrel/internal/chain"
+	"github.com/kestrel-perps/kestrel/internal/lab/testutil/knownbug"
 	"github.com/kestrel-perps/kestrel/internal/order"
 	"github.com/kestrel-perps/kestrel/internal/wire"
 )
@@ -45,5 +46,15 @@ func TestOnlyALastingLackOfTrialsPricesAnOrderOut(t *testing.T) {
 	r.simulation = chain.Answer{Limit: chain.NoMethod}
 	if r.run(tick); !r.keptOut(t, ample) {
 		t.Error("it waits for endpoints that have never had the method")
+	}
+}
+
+func TestOpenBug1160TwoBriefLacksOfTrialsAreNoLastingOne(t *testing.T) {
+	knownbug.Expect(t, 1160, "they count as one that has lasted")
+	var lack trialless
+	lack.lasts(true, time.Second)
+	lack.lasts(true, 29*time.Second)
+	if lack.lasts(true, 31*time.Second) {
+		t.Error("they count as one that has lasted")
 	}
 }

@@ -103,3 +103,16 @@ func TestALiftShowsOnAnOrderWhoseLastTryReverts(t *testing.T) {
 		expect(r.rig)
 	})
 }
+
+func TestALiftShowsOnAnOrderWhoseLastTryGetsANoop(t *testing.T) {
+	run(t, func(r *rig) {
+		r.submit(spec("a", func(s *order.Spec) { s.Once = true }), wire.Saved)
+		_, noop := r.giveUp("a", order.PreconditionFailed)
+		r.liftAndCancel(r.suspend(order.Suspension{Name: "all"}), "")
+		r.mine(noop)
+		r.finalize()
+		if r.expect("a", order.Failed, order.PreconditionFailed); r.Order("a").CancelledBy == "" {
+			r.Error("nothing shows that the lift has covered it")
+		}
+	})
+}

@@ -36,8 +36,10 @@ func (l *Ledger) endTry(o *order.Order) {
 	why, owed := l.outcomeOfTry(o)
 	if owed || why != nil && l.version >= sumsTriesFrom && isClients(o) {
 		bar := l.barToTry(o, why)
-		if s := l.liftAfter(o, o.Slot()); s != nil && (owed || why.Reason == order.Reverted) && o.CancelledBy == "" {
-			o, bar = l.update(o, func(o *order.Order) { o.CancelledBy = s.LiftedBy }), dueDuring(s)
+		if s := l.liftAfter(o, o.Slot()); s != nil && o.CancelledBy == "" {
+			if o = l.update(o, func(o *order.Order) { o.CancelledBy = s.LiftedBy }); owed {
+				bar = dueDuring(s)
+			}
 		}
 		if owed && (bar == nil || l.Recovering()) { // The lost history may have made another try before the order was barred.
 			l.voidTry(o, why, bar)
