@@ -1,6 +1,6 @@
 # Bug 772: without gas limits, the plain soak needs more than its quotas
 
-**Open.** It is what is left after [bug 770](bug-770-where-a-quota-went.md). The soak without `--gas-limits` was not run again, since by arithmetic it cannot pass.
+**Open.** It is what is left after [bug 770](bug-770-where-a-quota-went.md). The soak without `--gas-limits` [still fails](soak.md#the-soaks-of-version-9).
 
 Three providers give 30,000 units a second, and a chain has about 86 orders a second to sign. Nine in ten take an estimate and two runs on each of two endpoints, which is 200 units, and the rest take 52.
 
@@ -18,7 +18,7 @@ The first three alone take 84% of the quotas. The next two follow from [what end
 
 ## After [larger batches](plain-batches.md)
 
-It is still open. A soak of three minutes, with its seed and quotas, passed both judges, but orders already waited 47 s. The whole one was not run.
+It is still open. A soak of three minutes, with its seed and quotas, passed both judges, but orders already waited 47 s. In the whole one they waited nine minutes.
 In a backlog the chain with stated quotas spent 28,900 units a second, checked 90 orders a second and signed 69, in one run on a busy machine.
 
 | Units a second | Measured, for 69 orders | The least, for 86 |

@@ -42,3 +42,5 @@ A second reader, a model, found the third rule as strict as the manual, and plan
 | Let outbid stops wait for their deadline | The lane would stand longer for calls that no block can take. |
 
 The rules for the second and third rows were first built in 1c9163d6 and 3b6bfbdf, and taken back since they came after failing runs and had no second reader.
+
+All three seeds [pass with version 9](soak.md#the-soaks-of-version-9).

@@ -308,3 +308,31 @@ All sixteen findings are [bug 778](bug-778-disputed-noops-of-stops.md), which ha
 
 [The judge's old doubts around a restore](bug-479-early-noop-after-a-passing-failure.md#a-second-soak-with-a-log-of-each-early-no-op) came in none of these nine long runs, two of them at full size. They were never traced.
 One change to the product, d9b80222, came after the frozen code and has had no soak.
+
+## The soaks of version 9
+
+**All six pass, and the plain one without gas limits fails.** Each ran for 30 minutes on cores of its own, with the seed and load that version 8 had. The large one had 18 cores, and the others four. Builds and simulations shared those cores, mostly at a lower priority. Those that upgrade began on 70a418de.
+
+| Seed | Flags | Code | Orders | Faults | Longest gap | Judge | Audit |
+|---|---|---|---|---|---|---|---|
+| 2685829775 | `--released` | 684697fb | 5,306,596 | 401 | 50 s | Passes | Passes |
+| 351104412 | `--quota 10000 --rate 200 --gas-limits --released` | 97159673 | 345,210 | 451 | 50 s | Passes | Passes |
+| | | 6107094f | 348,284 | 456 | 51 s | Passes | Passes |
+| 3727483896 | The same | 97159673 | 348,544 | 420 | 50 s | Passes | Passes |
+| | | 6107094f | 346,914 | 432 | 54 s | Passes | Passes |
+| 1109 | `--mixed --rate 300` | 97159673 | 526,940 | 432 | 58 s | **`untrue_reason` 1** | Passes |
+| | | 6107094f | 528,972 | 435 | **59.8 s** | Passes | Passes |
+| 86668908 | `--guard --quota 10000 --rate 200` | 97159673 | 346,540 | 457 | 50 s | Passes | Passes |
+| | | 6107094f | 347,468 | 458 | 50 s | Passes | Passes |
+| 1938062054 | `--mixed --rate 200 --released` | 97159673 | 350,198 | 391 | 50 s | Passes | Passes |
+| | | 6107094f | 353,126 | 395 | 50 s | Passes | Passes |
+| 351104412 | `--quota 10000 --rate 200 --released` | 6107094f | 346,116 | 446 | 50 s | **Fails: it never drained** | **Fails** |
+
+The first three seeds are those of [bug 778](bug-778-disputed-noops-of-stops.md). The runs at 6107094f had [the tightened judges](judges-read-for-version-9.md), [one widened rule](bug-1111-shunned-after-its-signature.md), and chained and appended orders during the upgrade.
+The large run came before most fixes of the older bugs, and was not repeated. Only [bug 1017's fix](bug-1017-a-step-goes-again-after-a-lift.md) changed the product after 6107094f.
+
+**The untrue reason is [bug 1007](bug-1007-a-turn-that-ends-before-its-verdict.md).** That run's chain logs were deleted by mistake before it was traced, so it cannot be judged again. The trace rests on the nodes' logs and the backup. A soak runs in real time, so the second run's pass does not show that it met the same case.
+Both runs of that seed came within 2 s of the 60. Those gaps were not traced.
+
+**Without gas limits it is [bug 772](bug-772-plain-orders-outrun-three-quotas.md).** Orders waited up to nine minutes unsigned, a tenth were never saved, and 33,767 were still open at the end. No key had two effects.
+The judge also counts 1,207 `false_check`, and the audit 2,496 against `one_call_per_nonce`. By their examples, both come from judging a cluster that was still at work. The judge forgets a watched stop once it has waited too long, and then objects to its signature. The audit had read the journals before those calls were signed. The rest were not checked one by one.

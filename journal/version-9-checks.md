@@ -9,6 +9,7 @@ Second and third mends had faults too: see 846, 964, 983 and 997. Each was a rem
 
 - The last mends of 860, 901, 964 and 983, and the fixes of 949 and 972.
 - The fixes of 945 and 971, and the mend of 846 for two reorgs. Those were only read, or run with their first script.
+- The last mend of 1017. Those of 1130 and 1134 were only read, or run with their first script.
 - Most fixes beside a finality of minutes.
 
 ## Not run
@@ -61,6 +62,7 @@ None of these was shown twice, or traced.
 - A check that is given up teaches nothing about its slow endpoint.
 - In about one run of twelve, a tester's script for bug 223 sees an order trade after its precondition turned false. Its bump was checked before the change, and sent to an endpoint that was 600 ms slow. That fits a race in the script, whose pool is emptied after 800 ms.
 - While a new leader reviews its queue, `max_queued` counts only what it has reached. Each change of a suspension starts that review again.
+- In one of four rolling upgrades under heavy faults, a sound call failed as `unincludable` after 28 s. It was signed just as the version was raised, and its record was not kept.
 - With stuck stops and a failover every 3 s, one run's lane seemed blocked for 80 s. It kept no trace, and three more took 48 to 54 s.
 - Since [bug 993's](bug-993-distant-endpoints-and-sources.md) fix, urgent orders with a source once waited 3.4 s at the median behind distant endpoints. Four like runs gave about 1.1 s.
 - On Arbitrum, four calls were signed before a restarted lane knew the price of a mark's data, with 3,000 gas less. A tight `gas_limit` might then run out.
